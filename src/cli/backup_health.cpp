@@ -24,13 +24,13 @@ BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_co
   BackupHealth backup{.is_known = metadata.unavailable_shards().empty()};
   const std::vector<ShardId> shards = list_available_shards(shard_count, metadata);
   const auto replies = client.call_shards(op::kGetBackupStatus, shards, {}, 2s);
-  for (auto reply = replies.begin(); [[maybe_unused]] const ShardId shard : shards) {
-    const auto& status = *reply++;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const auto& status = replies[index];
     if (!status) {  // Also if an older mount or shard lacks the operation.
       backup.is_known = false;
       break;
     }
-    if (shard == kRootShard) {
+    if (shards[index] == kRootShard) {
       backup.is_declined = status->is_declined();
       backup.lacks_archiver = status->lacks_archiver();
     }

@@ -45,6 +45,11 @@ class LeaderContext {
   virtual size_t get_min_packed_file_count() const { return kMinPackedFileCount; }
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
   virtual void signal_session(SessionId session, op::Signal signal) = 0;
+  /// Sends Signal::kUnlinkedInodes and `inodes`, a serialized pb::ReportUnlinkedReply, in a
+  /// heartbeat reply that is due anyway. The session's report may then come with a heartbeat.
+  virtual void send_unlinked_inodes(SessionId session, const std::string& /*inodes*/) {
+    signal_session(session, op::Signal::kUnlinkedInodes);
+  }
   /// Runs `function` on the strand after the work that is already queued.
   virtual void post(std::move_only_function<void()> function) = 0;
   /// Runs `function` once no client can serve a value of `key` that an applied command has changed.

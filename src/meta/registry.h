@@ -28,6 +28,7 @@ struct Registry {
     std::type_index type;
     std::function<std::unique_ptr<LeaderService>(LeaderContext&)> create;
     std::vector<std::type_index> event_types;
+    bool is_monitor = false;
   };
 
   template <typename Request, typename Reply>
@@ -82,6 +83,13 @@ struct Registry {
         {typeid(ServiceType),
          [](LeaderContext& context) { return std::make_unique<ServiceType>(context); },
          {typeid(Events)...}});
+  }
+
+  /// As add_service, for one that judges peers by their heartbeats. No other work delays it.
+  template <typename ServiceType, typename... Events>
+  void add_monitor() {
+    add_service<ServiceType, Events...>();
+    services.back().is_monitor = true;
   }
 
   template <typename ServiceType, typename Request, typename Reply>

@@ -11,6 +11,7 @@
 #include "client/meta/cache_leases.h"
 #include "client/meta/deferring_mutex.h"
 #include "client/meta/map_cache.h"
+#include "client/meta/meta_client.h"
 #include "protocol/operations/operation.h"
 #include "rpc/credentials.h"
 #include "rpc/runtime.h"
@@ -54,6 +55,7 @@ struct ClientContext {
   std::shared_mutex listener_mutex;  ///< Held shared during calls to the three below.
   LeaseListener* lease_listener = nullptr;
   std::function<void(ShardId, op::Signal)> signal_handler;
+  std::function<void(UnlinkedNotice)> unlinked_handler;
   std::function<void(const LayoutChange&)> layout_handler;
 };
 

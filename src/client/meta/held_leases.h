@@ -39,6 +39,7 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   uint64_t get_term() const { return term_; }
   uint64_t get_received_revocation() const { return received_revocation_; }
   Duration get_remaining(const Lease& lease, TimePoint now) const;
+  bool is_lapsed(TimePoint now) const { return valid_until_.load() <= now; }
   RequestMark mark_request(TimePoint now) const;
   std::unique_ptr<LeaseReceipt> make_receipt(const RequestMark& mark,
                                              const pb::MetaReply& reply) const;

@@ -48,6 +48,14 @@ struct CallOptions {
   CommandProgress* progress = nullptr;  ///< Likewise.
 };
 
+/// See SessionUpdate.unlinked_inodes.
+struct UnlinkedNotice {
+  SessionId session = 0;
+  std::string inodes;  ///< A serialized pb::ReportUnlinkedReply.
+  /// Sends a serialized pb::ReportUnlinkedRequest with the next heartbeat; it may be lost.
+  std::function<void(std::string)> queue_report;
+};
+
 /// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand
 /// applied once. Mounts and migrators get a session on each shard at first use, kept alive by
 /// heartbeats and replaced after an eviction. Thread-safe; blocking functions must not run on an
@@ -114,10 +122,14 @@ class MetaClient {
 
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;
+  /// Returns whether no lease of `shard` can be valid before the next renewal. Lock-free.
+  virtual bool awaits_renewal(ShardId /*shard*/) const { return false; }
   /// Null detaches the listener; no call to it is in progress on return.
   virtual void set_lease_listener(LeaseListener* listener) = 0;
   /// The handler runs on an I/O thread. An empty one detaches, as above.
   virtual void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) = 0;
+  /// Likewise for a Signal::kUnlinkedInodes that comes with a list; it then replaces that signal.
+  virtual void set_unlinked_handler(const std::function<void(UnlinkedNotice)>& /*handler*/) {}
   /// Likewise for the changes of files whose records this client leases. Some may be lost.
   virtual void set_layout_handler(const std::function<void(const LayoutChange&)>& /*handler*/) {}
 

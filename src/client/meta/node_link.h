@@ -48,6 +48,7 @@ struct NodeLink {
   /// The channel of the peer that relays all requests while `channel` is cut off, else null.
   std::shared_ptr<rpc::Channel> relay;
   TimePoint reply_deadline = TimePoint::max();
+  TimePoint direct_probe_time;
   TimePoint next_direct_probe_time;
   TimePoint next_relay_probe_time;
   uint64_t relay_probe_count = 0;

@@ -19,6 +19,8 @@ constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kProbeInterval = 1s;
 /// How long the direct probe may be unanswered before one goes through a peer.
 constexpr Duration kRelayProbeDelay = 150ms;
+/// How long that may take if TCP has acknowledged the probe, which a failed proxy would do too.
+constexpr Duration kAcknowledgedSilenceTimeout = 2s;
 /// After this long without a leader of shard 0, the nodes of the map may have been replaced.
 constexpr Duration kSeedDelay = 2s;
 
@@ -55,11 +57,17 @@ void NodeMonitor::tick() {
 void NodeMonitor::probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now) {
   const bool is_silent = now >= node->reply_deadline;
   if ((is_silent || node->relay) && now >= node->next_direct_probe_time) {
+    node->direct_probe_time = now;
     node->next_direct_probe_time = now + kProbeInterval;
     node->next_relay_probe_time = std::max(node->next_relay_probe_time, now + kRelayProbeDelay);
     send_probe(node, nullptr);
   }
   if (!is_silent || now < node->next_relay_probe_time) return;
+  // The node is slow, and a relay would only repeat all calls.
+  if (!node->relay && now < node->reply_deadline + kAcknowledgedSilenceTimeout &&
+      node->channel->sample_activity().acknowledgment_time > node->direct_probe_time) {
+    return;
+  }
   std::vector<std::shared_ptr<rpc::Channel>> peers;
   for (const auto& [address, peer] : nodes_) {
     if (!peer->relay && now < peer->reply_deadline) peers.push_back(peer->channel);

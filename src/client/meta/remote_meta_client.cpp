@@ -264,6 +264,11 @@ class RemoteMetaClient final : public MetaClient {
     return leases == nullptr ? Duration::zero() : leases->get_remaining(lease, Clock::now());
   }
 
+  bool awaits_renewal(ShardId shard) const override {
+    const HeldLeases* leases = core_->leases.at(shard);
+    return leases != nullptr && leases->is_lapsed(Clock::now());
+  }
+
   void set_lease_listener(LeaseListener* listener) override {
     const std::lock_guard lock(context_.listener_mutex);
     context_.lease_listener = listener;
@@ -272,6 +277,11 @@ class RemoteMetaClient final : public MetaClient {
   void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) override {
     const std::lock_guard lock(context_.listener_mutex);
     context_.signal_handler = std::move(handler);
+  }
+
+  void set_unlinked_handler(const std::function<void(UnlinkedNotice)>& handler) override {
+    const std::lock_guard lock(context_.listener_mutex);
+    context_.unlinked_handler = handler;
   }
 
   void set_layout_handler(const std::function<void(const LayoutChange&)>& handler) override {

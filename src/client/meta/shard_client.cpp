@@ -512,6 +512,7 @@ void ShardClient::fence_commands() {
 }
 
 void ShardClient::restart_leases(uint64_t term) {
+  unlinked_report_.clear();
   const HeldLeases::Ticket ticket = leases_->restart(term);
   if (session_ == 0) {
     leases_->complete_revocation(ticket);
@@ -544,12 +545,27 @@ void ShardClient::acknowledge_revocation(const HeldLeases::Ticket& ticket) {
   }));
 }
 
-void ShardClient::add_session(const NodeLink& node, pb::HeartbeatRequest& request) const {
+void ShardClient::add_session(const NodeLink& node, pb::HeartbeatRequest& request) {
   if (session_ == 0 || route_.node.get() != &node) return;
   pb::SessionHeartbeat& heartbeat = *request.add_sessions();
   heartbeat.set_session(session_);
+  if (!unlinked_report_.empty()) heartbeat.set_unlinked_report(std::exchange(unlinked_report_, {}));
   leases_->fill_heartbeat(heartbeat);
   followed_inodes_.fill_heartbeat(heartbeat, Clock::now());
+}
+
+void ShardClient::notify_unlinked_inodes(const pb::SessionUpdate& update) {
+  UnlinkedNotice notice{
+      session_, update.unlinked_inodes(),
+      context_.make_locked([this, session = session_, term = update.term()](std::string report) {
+        if (session == session_ && term == leases_->get_term())
+          unlinked_report_ = std::move(report);
+      })};
+  context_.mutex.defer([&context = context_, shard = shard_, notice = std::move(notice)]() mutable {
+    const std::shared_lock lock(context.listener_mutex);
+    if (context.unlinked_handler) return context.unlinked_handler(std::move(notice));
+    if (context.signal_handler) context.signal_handler(shard, op::Signal::kUnlinkedInodes);
+  });
 }
 
 void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) {
@@ -592,8 +608,12 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
     });
   }
   for (uint32_t signals = update.signals(); signals != 0; signals &= signals - 1) {
-    context_.mutex.defer([&context = context_, shard = shard_,
-                          signal = static_cast<op::Signal>(std::countr_zero(signals))] {
+    const auto signal = static_cast<op::Signal>(std::countr_zero(signals));
+    if (signal == op::Signal::kUnlinkedInodes && !update.unlinked_inodes().empty()) {
+      notify_unlinked_inodes(update);
+      continue;
+    }
+    context_.mutex.defer([&context = context_, shard = shard_, signal] {
       const std::shared_lock lock(context.listener_mutex);
       if (signal != op::Signal::kPlannedTransfer) {
         if (context.signal_handler) context.signal_handler(shard, signal);

@@ -27,7 +27,7 @@ class ShardClient {
   void tick(TimePoint now);
   /// Sends all outstanding calls again if the shard has a new leader, or a new path to it.
   void update_route();
-  void add_session(const NodeLink& node, pb::HeartbeatRequest& request) const;
+  void add_session(const NodeLink& node, pb::HeartbeatRequest& request);
   void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time);
   /// Fails all calls with kCancelled and ends all leases.
   void cancel_calls();
@@ -87,6 +87,7 @@ class ShardClient {
   void postpone_eviction(TimePoint send_time);
   bool may_have_lost_lock() const;
   void fence_commands();
+  void notify_unlinked_inodes(const pb::SessionUpdate& update);
   void restart_leases(uint64_t term);
   void notify_shard_revoked(std::function<void()> done);
   void acknowledge_revocation(const HeldLeases::Ticket& ticket);
@@ -113,6 +114,7 @@ class ShardClient {
   bool is_fencing_ = false;
   bool has_unreported_completion_ = false;
   bool is_report_scheduled_ = false;
+  std::string unlinked_report_;  ///< For the next heartbeat.
   CommandWindow window_;
   const std::shared_ptr<HeldLeases> leases_;
   FollowedInodes followed_inodes_{*leases_};

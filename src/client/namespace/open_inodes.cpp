@@ -14,6 +14,15 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kCreationTimeout = 3 * kCacheLeaseDuration;
 constexpr Duration kQuotaPollInterval = 20ms;
 constexpr size_t kReleasedGenerationSize = 65536;
+constexpr size_t kMaxHeldCountPerHeartbeat = 1024;
+
+pb::ReportUnlinkedRequest make_report(uint64_t cursor,
+                                      const absl::flat_hash_set<InodeId>& held_inodes) {
+  pb::ReportUnlinkedRequest request;
+  request.set_cursor(cursor);
+  request.mutable_open_inodes()->Add(held_inodes.begin(), held_inodes.end());
+  return request;
+}
 
 }  // namespace
 
@@ -28,9 +37,18 @@ OpenInodes::OpenInodes(MetaClient& meta, NamespaceClient& names, FileIo& file_io
     signalled_shards_.insert(shard);
     signalled_.notify_one();
   });
+  meta_.set_unlinked_handler([this](UnlinkedNotice notice) {
+    const std::lock_guard lock(mutex_);
+    const ShardId shard = get_shard(notice.session);
+    notices_[shard] = std::move(notice);
+    signalled_.notify_one();
+  });
 }
 
-OpenInodes::~OpenInodes() { meta_.set_signal_handler({}); }
+OpenInodes::~OpenInodes() {
+  meta_.set_signal_handler({});
+  meta_.set_unlinked_handler({});
+}
 
 Status OpenInodes::add_reference(InodeId inode) {
   const std::lock_guard lock(mutex_);
@@ -93,15 +111,21 @@ bool OpenInodes::is_released(InodeId inode) {
 
 void OpenInodes::run(std::stop_token stop_token) {
   while (!stop_token.stop_requested()) {
+    decltype(notices_) notices;
     {
       std::unique_lock lock(mutex_);
       signalled_.wait_for(lock, stop_token, kCloseCheckInterval,
-                          [&] { return !signalled_shards_.empty(); });
+                          [&] { return !signalled_shards_.empty() || !notices_.empty(); });
+      notices.swap(notices_);
       for (const ShardId shard : signalled_shards_) shards_[shard].needs_report = true;
       signalled_shards_.clear();
       for (const InodeId inode : std::exchange(closed_inodes_, {})) {
         shards_[get_shard(inode)].unchecked_inodes.insert(inode);
       }
+    }
+    for (const auto& [shard, notice] : notices) {
+      shards_.try_emplace(shard);
+      if (!answer_notice(notice, stop_token)) shards_.at(shard).needs_report = true;
     }
     for (auto& [shard, state] : shards_) {
       if (!remove_closed_inodes(state) && !state.needs_report) continue;
@@ -113,23 +137,48 @@ void OpenInodes::run(std::stop_token stop_token) {
   }
 }
 
+Result<SessionId> OpenInodes::update_session(ShardId shard, const CallOptions& options) {
+  const SessionId session = TRY(meta_.get_session(shard, options));
+  if (ShardState& state = shards_.at(shard); state.session != session) state = {.session = session};
+  return session;
+}
+
+void OpenInodes::check_inodes(ShardId shard, const pb::ReportUnlinkedReply& list,
+                              const std::stop_token& stop_token) {
+  ShardState& state = shards_.at(shard);
+  state.held_inodes.insert(list.inodes().begin(), list.inodes().end());
+  state.unchecked_inodes.insert(list.inodes().begin(), list.inodes().end());
+  if (!list.inodes().empty()) wait_for_creations(shard, stop_token);
+  remove_closed_inodes(state);
+}
+
 Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
   ShardState& state = shards_.at(shard);
   CallOptions options{.timeout = kReportTimeout, .stop_token = std::move(stop_token)};
-  options.required_session = TRY(meta_.get_session(shard, options));
-  if (state.session != options.required_session) state = {.session = options.required_session};
+  options.required_session = TRY(update_session(shard, options));
   while (true) {
-    pb::ReportUnlinkedRequest request;
-    request.set_cursor(state.cursor);
-    request.mutable_open_inodes()->Add(state.held_inodes.begin(), state.held_inodes.end());
-    const auto reply = TRY(meta_.call(op::kReportUnlinked, shard, request, options));
-    state.held_inodes.insert(reply.inodes().begin(), reply.inodes().end());
-    state.unchecked_inodes.insert(reply.inodes().begin(), reply.inodes().end());
-    if (!reply.inodes().empty()) wait_for_creations(shard, options.stop_token);
-    remove_closed_inodes(state);
+    const auto reply = TRY(meta_.call(op::kReportUnlinked, shard,
+                                      make_report(state.cursor, state.held_inodes), options));
+    check_inodes(shard, reply, options.stop_token);
     state.cursor = reply.cursor();
     if (reply.inodes().empty()) return {};
   }
+}
+
+bool OpenInodes::answer_notice(const UnlinkedNotice& notice, const std::stop_token& stop_token) {
+  const ShardId shard = get_shard(notice.session);
+  pb::ReportUnlinkedReply list;
+  if (update_session(shard, {.timeout = kReportTimeout, .stop_token = stop_token}).value_or(0) !=
+          notice.session ||
+      !list.ParseFromString(notice.inodes)) {
+    return false;
+  }
+  check_inodes(shard, list, stop_token);
+  const auto& held_inodes = shards_.at(shard).held_inodes;
+  if (held_inodes.size() > kMaxHeldCountPerHeartbeat) return false;
+  // The stored cursor stays: a heartbeat does not advance the position that reveals a rollback.
+  notice.queue_report(make_report(list.cursor(), held_inodes).SerializeAsString());
+  return true;
 }
 
 bool OpenInodes::remove_closed_inodes(ShardState& state) {

@@ -49,6 +49,13 @@ class OpenInodes {
 
   void run(std::stop_token stop_token);
   Status report(ShardId shard, std::stop_token stop_token);
+  /// Reports in a heartbeat. Returns false if a request must do so instead.
+  bool answer_notice(const UnlinkedNotice& notice, const std::stop_token& stop_token);
+  /// Resets the state of `shard` if its session has been replaced, and returns the current one.
+  Result<SessionId> update_session(ShardId shard, const CallOptions& options);
+  /// Adds the inodes of `list` that are in use to those held, and allows the others' deletion.
+  void check_inodes(ShardId shard, const pb::ReportUnlinkedReply& list,
+                    const std::stop_token& stop_token);
   /// Waits for the creations on `shard` that have started, and for each of them only once. Skips
   /// one that waits for a quota refresh: it has no file yet, and the refresh waits for the report.
   void wait_for_creations(ShardId shard, const std::stop_token& stop_token);
@@ -65,6 +72,7 @@ class OpenInodes {
   /// Recently reported as closed. An open follows its lookup closely, so older ones do not matter.
   GenerationalMap<InodeId, std::monostate> released_inodes_;
   absl::flat_hash_set<ShardId> signalled_shards_;
+  absl::flat_hash_map<ShardId, UnlinkedNotice> notices_;
   /// The thread of each one in progress, by its shard and number.
   std::map<std::pair<ShardId, uint64_t>, std::thread::id> creations_;
   uint64_t creation_count_ = 0;

@@ -221,10 +221,10 @@ void register_cluster(Registry& registry) {
   registry.add_query(op::kGetMapVersion, get_map_version);
   registry.add_command(op::kSetDownNodes, set_down_nodes);
   registry.add_command(op::kRaiseClusterFormat, raise_cluster_format);
-  registry.add_service<MetaNodeMonitor>();
+  registry.add_monitor<MetaNodeMonitor>();
   registry.add_leader_call(op::kMetaNodeHeartbeat, &MetaNodeMonitor::handle_heartbeat);
   registry.add_leader_call(op::kListLaggingReplicas, &MetaNodeMonitor::list_lagging_replicas);
-  registry.add_service<DepotMonitor, MapChanged>();
+  registry.add_monitor<DepotMonitor, MapChanged>();
   registry.add_leader_call(op::kDepotHeartbeat, &DepotMonitor::handle_heartbeat);
   registry.add_leader_call(op::kReportUnreachableDepots, &DepotMonitor::handle_client_report);
   registry.add_leader_call(op::kListFaultyClients, &DepotMonitor::list_faulty_clients);

@@ -10,7 +10,9 @@
 namespace exnode::meta {
 
 LeaseManager::LeaseManager(LeaderTerm& term)
-    : term_(term), leases_(Clock::now(), make_scheduler()), intents_(make_scheduler()) {}
+    : term_(term),
+      leases_(Clock::now(), make_scheduler(), term.node.min_round_size.value_or(kMinRoundSize)),
+      intents_(make_scheduler()) {}
 
 std::function<void(LeaseManager::Task)> LeaseManager::make_scheduler() {
   return [this](Task task) { term_.mutex.defer(std::move(task)); };

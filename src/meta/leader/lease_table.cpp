@@ -32,8 +32,9 @@ constexpr uint64_t kEarlierTermsSequence = 0;
 
 }  // namespace
 
-LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule)
+LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule, size_t min_round_size)
     : schedule_(std::move(schedule)),
+      min_round_size_(min_round_size),
       earlier_leases_expiry_(now + kLeaderLeaseDuration),
       early_changes_expiry_(now + kGenerationPeriod),
       rotation_time_(now + kGenerationPeriod),
@@ -46,7 +47,7 @@ void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
   ++earlier_holder_count_;
   // Its kernel uses the sizes of open files even before this leader can renew its leases.
   holder.expiry = earlier_leases_expiry_;
-  revoking_keys_[make_earlier_terms_key()].sequences.insert(kEarlierTermsSequence);
+  revoking_keys_[make_earlier_terms_key()].sequences.emplace(kEarlierTermsSequence, session);
 }
 
 void LeaseTable::remove_session(SessionId session) {
@@ -172,7 +173,7 @@ void LeaseTable::notify_watchers(InodeId inode, SessionId caller, TimePoint now)
                                const auto grant = grants.find(key);
                                return grant != grants.end() && grant->second.contains(*slot);
                              });
-    if (!holds_lease) revoke_lease(session, key, kNoOperation, now);
+    if (!holds_lease) revoke_in_round(session, key, kNoOperation, now);
   }
 }
 
@@ -241,12 +242,14 @@ void LeaseTable::revoke_caller_grants(const RenamePointer& rename, SessionId rea
 void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index,
                                 uint32_t operation, TimePoint now, const RenamePointer& rename) {
   get_bucket(key).changed_index = index;
+  const uint64_t previous_sequence = last_sequence_;
   if (key.name.empty()) notify_watchers(key.inode, caller, now);
   if (const auto pending = revoking_keys_.find(key);
       pending != revoking_keys_.end() && pending->second.operation == kNoOperation) {
     pending->second.operation = operation;
   }
   revoke_from_others(key, caller, operation, now, rename);
+  if (key.name.empty()) start_round(key.inode, previous_sequence, now);
 }
 
 void LeaseTable::revoke_entry(const LeaseKey& key, SessionId caller, uint32_t operation,
@@ -266,6 +269,10 @@ void LeaseTable::announce_intent(const LeaseKey& intent_key, SessionId caller, T
         sessions.insert(session);
     }
   }
+  if (const auto round = rounds_.find(key.inode); round != rounds_.end()) {
+    for (const auto& [session, sequence] : round->second.deferred_sequences)
+      sessions.insert(session);
+  }
   sessions.erase(caller);
   for (const SessionId session : sessions) revoke_lease(session, intent_key, kNoOperation, now);
 }
@@ -282,7 +289,7 @@ void LeaseTable::revoke_from_others(const LeaseKey& key, SessionId caller, uint3
       if (const SessionId session = slots_.get_session(slot); session == caller) {
         remaining.insert(slot);
       } else {
-        revoke_lease(session, key, operation, now, rename);
+        revoke_in_round(session, key, operation, now, rename);
       }
     });
     grant_counts_[generation] -= grant->second.get_cost() - remaining.get_cost();
@@ -298,7 +305,6 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   Holder& holder = entry->second;
   const uint64_t sequence =
       key == make_earlier_terms_key() ? kEarlierTermsSequence : ++last_sequence_;
-  record_unleased_reader(session, key);
   std::vector<LeaseKey> linked_keys = rename ? rename->keys : std::vector<LeaseKey>();
   if (rename) {
     for (const LeaseKey& entry : rename->keys)
@@ -306,18 +312,89 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   } else if (operation != kNoOperation && !key.name.empty()) {
     linked_keys.push_back(client::make_all_entries_key(key.inode));
   }
-  for (const LeaseKey& linked : linked_keys) revoking_keys_[linked].sequences.insert(sequence);
-  holder.revocations.push_back({key, holder.expiry, sequence, std::move(linked_keys)});
+  for (const LeaseKey& linked : linked_keys)
+    revoking_keys_[linked].sequences.emplace(sequence, session);
+  record_revoking_key(session, key, operation, now).sequences.emplace(sequence, session);
+  queue_revocation(holder, {key, holder.expiry, sequence, std::move(linked_keys)}, now);
+}
+
+LeaseTable::RevokingKey& LeaseTable::record_revoking_key(SessionId session, const LeaseKey& key,
+                                                         uint32_t operation, TimePoint now) {
+  record_unleased_reader(session, key);
   RevokingKey& pending = revoking_keys_[key];
-  pending.sequences.insert(sequence);
   if (operation != kNoOperation) {
     pending.operation = operation;
     get_bucket(key).contended_until = now + kContentionPeriod;
   }
+  return pending;
+}
+
+void LeaseTable::queue_revocation(Holder& holder, Revocation revocation, TimePoint now) {
+  holder.revocations.push_back(std::move(revocation));
   if (holder.expiry <= now) {
     while (holder.complete_count < holder.revocations.size()) complete_next_revocation(holder);
   }
   wake_holder(holder);
+}
+
+void LeaseTable::revoke_in_round(SessionId session, const LeaseKey& key, uint32_t operation,
+                                 TimePoint now, const RenamePointer& rename) {
+  const auto round = key.name.empty() && !rename ? rounds_.find(key.inode) : rounds_.end();
+  const auto holder = round == rounds_.end() ? holders_.end() : holders_.find(session);
+  if (holder == holders_.end() || holder->second.expiry <= now)
+    return revoke_lease(session, key, operation, now, rename);
+  RevokingKey& pending = record_revoking_key(session, key, operation, now);
+  // An earlier deferred revocation reaches the holder after this change too.
+  if (round->second.deferred_sequences.try_emplace(session, last_sequence_ + 1).second)
+    pending.sequences.emplace(++last_sequence_, session);
+}
+
+void LeaseTable::start_round(InodeId inode, uint64_t previous_sequence, TimePoint now) {
+  const uint64_t size = last_sequence_ - previous_sequence;
+  if (size < min_round_size_) return;
+  Round round{previous_sequence, last_sequence_, now, static_cast<int64_t>(size)};
+  if (!is_round_complete(inode, round)) rounds_.try_emplace(inode, std::move(round));
+}
+
+bool LeaseTable::is_round_complete(InodeId inode, const Round& round) const {
+  const auto pending = revoking_keys_.find({inode});
+  if (pending == revoking_keys_.end()) return true;
+  const auto first = pending->second.sequences.upper_bound(round.previous_sequence);
+  return first == pending->second.sequences.end() || first->first > round.last_sequence;
+}
+
+void LeaseTable::advance_round(InodeId inode, TimePoint now) {
+  const Round round = std::move(rounds_.extract(inode).mapped());
+  if (round.deferred_sequences.empty()) return;
+  rounds_[inode] = {round.last_sequence, last_sequence_, now, std::ssize(round.deferred_sequences)};
+  for (const auto& [session, sequence] : round.deferred_sequences) {
+    Revocation revocation{.key = {inode}, .sequence = sequence};
+    if (const auto holder = holders_.find(session); holder != holders_.end()) {
+      revocation.deadline = holder->second.expiry;
+      queue_revocation(holder->second, std::move(revocation), now);
+    } else {
+      complete_revocation(revocation);
+    }
+  }
+}
+
+void LeaseTable::advance_completed_rounds(TimePoint now) {
+  for (const InodeId inode : std::exchange(completed_rounds_, {})) {
+    const auto round = rounds_.find(inode);
+    if (round != rounds_.end() && is_round_complete(inode, round->second))
+      advance_round(inode, now);
+  }
+}
+
+void LeaseTable::advance_stalled_rounds(TimePoint now) {
+  std::vector<InodeId> stalled_inodes;
+  for (auto& [inode, round] : rounds_) {
+    if (std::exchange(round.has_progress, false)) round.progress_time = now;
+    const Duration timeout = std::min(kRoundStallTimeout + round.size * kRoundStallTimeoutPerHolder,
+                                      kLeaderLeaseDuration);
+    if (now - round.progress_time >= timeout) stalled_inodes.push_back(inode);
+  }
+  for (const InodeId inode : stalled_inodes) advance_round(inode, now);
 }
 
 void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task) {
@@ -327,7 +404,7 @@ void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task)
     const auto pending = revoking_keys_.find(key);
     if (pending == revoking_keys_.end()) return;
     ++barrier->revoking_key_count;
-    pending->second.barriers.emplace_back(last_sequence_, barrier);
+    pending->second.barriers.emplace(last_sequence_, barrier);
   };
   add_key(make_earlier_terms_key());
   for (const LeaseKey& key : keys) {
@@ -347,18 +424,44 @@ bool LeaseTable::has_earlier_leases() const {
 
 void LeaseTable::wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task) {
   const LeaseKey key{inode};
-  for (const SessionId session : late_sessions_) {
-    if (session != caller) revoke_lease(session, key, kNoOperation, now);
+  const auto round = rounds_.find(inode);
+  const bool has_round = round != rounds_.end();
+  if (!has_round || !std::exchange(round->second.defers_late_sessions, true)) {
+    const uint64_t previous_sequence = last_sequence_;
+    // The next round serves later callers too.
+    for (const SessionId session : late_sessions_) {
+      if (session != caller || has_round) revoke_in_round(session, key, kNoOperation, now);
+    }
+    start_round(inode, previous_sequence, now);
   }
   const auto pending = revoking_keys_.find(key);
   if (pending == revoking_keys_.end()) return schedule_(std::move(task));
-  auto sequences = pending->second.sequences;
-  if (const auto holder = holders_.find(caller); holder != holders_.end()) {
-    for (const Revocation& own : holder->second.revocations) sequences.erase(own.sequence);
+  pending->second.selective_barriers[++last_sequence_] = {caller, std::move(task)};
+  pending->second.selective_barriers_by_caller.emplace(caller, last_sequence_);
+  release_selective_barriers(pending->second);
+}
+
+void LeaseTable::release_selective_barriers(RevokingKey& pending) {
+  auto& barriers = pending.selective_barriers;
+  auto& callers = pending.selective_barriers_by_caller;
+  auto awaited = pending.sequences.begin();
+  const auto try_release = [&](uint64_t sequence) {
+    if (awaited != pending.sequences.end() && awaited->first < sequence) return false;
+    SelectiveBarrier barrier = std::move(barriers.extract(sequence).mapped());
+    callers.erase({barrier.caller, sequence});
+    schedule_(std::move(barrier.task));
+    return true;
+  };
+  while (!barriers.empty() && try_release(barriers.begin()->first)) {
   }
-  if (sequences.empty()) return schedule_(std::move(task));
-  pending->second.selective_barriers.push_back(
-      std::make_shared<SelectiveBarrier>(std::move(sequences), std::move(task)));
+  if (barriers.empty()) return;
+  // Only the holder of the first pending revocation does not wait for that one.
+  const SessionId holder = awaited->second;
+  for (auto own = callers.lower_bound({holder, 0}); own != callers.end() && own->first == holder;
+       own = callers.lower_bound({holder, 0})) {
+    while (awaited != pending.sequences.end() && awaited->second == holder) ++awaited;
+    if (!try_release(own->second)) return;
+  }
 }
 
 std::vector<LeaseKey> LeaseTable::list_revoking_keys(uint32_t operation) const {
@@ -375,19 +478,19 @@ void LeaseTable::complete_key_revocation(const LeaseKey& key, uint64_t sequence)
   auto& sequences = pending->second.sequences;
   auto& barriers = pending->second.barriers;
   sequences.erase(sequences.find(sequence));
-  const uint64_t first_sequence = sequences.empty() ? UINT64_MAX : *sequences.begin();
+  const uint64_t first_sequence = sequences.empty() ? UINT64_MAX : sequences.begin()->first;
   auto entry = barriers.begin();
   for (; entry != barriers.end() && entry->first < first_sequence; ++entry) {
     Barrier& barrier = *entry->second;
     if (--barrier.revoking_key_count == 0) schedule_(std::move(barrier.task));
   }
   barriers.erase(barriers.begin(), entry);
-  std::erase_if(pending->second.selective_barriers, [&](const auto& barrier) {
-    barrier->sequences.erase(sequence);
-    if (barrier->sequences.empty()) schedule_(std::move(barrier->task));
-    return barrier->sequences.empty();
-  });
+  release_selective_barriers(pending->second);
   if (sequences.empty()) revoking_keys_.erase(pending);
+  const auto round = key.name.empty() ? rounds_.find(key.inode) : rounds_.end();
+  if (round == rounds_.end() || sequence <= round->second.previous_sequence) return;
+  round->second.has_progress = true;
+  if (is_round_complete(key.inode, round->second)) completed_rounds_.push_back(key.inode);
 }
 
 void LeaseTable::complete_revocation(Revocation& revocation) {
@@ -464,6 +567,7 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
       (can_renew && heartbeat.is_lapsed())) {
     wake_holder(holder);
   }
+  advance_completed_rounds(now);
 }
 
 void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {
@@ -473,6 +577,10 @@ void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionU
     return update.set_is_expired(true);
   }
   Holder& holder = entry->second;
+  if (!holder.unlinked_inodes.empty()) {
+    update.set_unlinked_inodes(std::exchange(holder.unlinked_inodes, {}));
+    holder.signals |= 1U << static_cast<int>(op::Signal::kUnlinkedInodes);
+  }
   update.set_signals(std::exchange(holder.signals, 0));
   for (const client::LayoutChange& change : std::exchange(holder.layout_changes, {})) {
     pb::LayoutHint& hint = *update.add_layout_hints();
@@ -494,8 +602,14 @@ void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionU
 void LeaseTable::signal_session(SessionId session, op::Signal signal) {
   const auto holder = holders_.find(session);
   if (holder == holders_.end()) return;
+  if (signal == op::Signal::kUnlinkedInodes) holder->second.unlinked_inodes.clear();
   holder->second.signals |= 1U << static_cast<int>(signal);
   wake_holder(holder->second);
+}
+
+void LeaseTable::send_unlinked_inodes(SessionId session, std::string inodes) {
+  if (const auto holder = holders_.find(session); holder != holders_.end())
+    holder->second.unlinked_inodes = std::move(inodes);
 }
 
 void LeaseTable::announce_change(const client::LayoutChange& change) {
@@ -572,6 +686,8 @@ void LeaseTable::tick(TimePoint now) {
   if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);
   absl::erase_if(late_sessions_,
                  [&](SessionId session) { return holders_.at(session).expiry <= now; });
+  advance_completed_rounds(now);
+  advance_stalled_rounds(now);
   if (revoking_keys_.empty()) return;
   for (auto& [session, holder] : holders_) {
     if (holder.may_hold_earlier_leases && now >= earlier_leases_expiry_) {

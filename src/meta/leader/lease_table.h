@@ -26,6 +26,12 @@ using client::LeaseKey;
 inline constexpr Duration kLeaderLeaseDuration = client::kCacheLeaseDuration * 21 / 20;
 /// After a revocation, its key gets no lease for this long.
 inline constexpr Duration kContentionPeriod = 1s;
+/// A record with fewer holders is revoked at each change, without rounds.
+inline constexpr size_t kMinRoundSize = 8;
+/// A round without an acknowledgement for this long ends, as a holder may be waiting for the next.
+inline constexpr Duration kRoundStallTimeout = 100ms;
+/// Added for each holder, up to a lease's duration in all, as more holders have longer pauses.
+inline constexpr Duration kRoundStallTimeoutPerHolder = 5ms;
 
 /// The cache leases that a shard's leader has granted in one term. Performs no I/O, reads no clock
 /// and is not thread-safe.
@@ -33,6 +39,9 @@ inline constexpr Duration kContentionPeriod = 1s;
 /// A renewal always reaches a client together with its outstanding revocations. So a revocation is
 /// complete once the client acknowledges it, or once the renewals that preceded it have run out.
 /// Pages and sizes in a kernel have no timeout, so for an inode's record later renewals count too.
+///
+/// A record with many holders is revoked in rounds. The changes during one round share the next,
+/// which revokes from each holder once. Their revocations are pending from the time of the change.
 class LeaseTable {
  public:
   using Task = std::move_only_function<void()>;
@@ -40,7 +49,8 @@ class LeaseTable {
   static constexpr size_t kMaxGrantCount = size_t{1} << 18;
 
   /// `schedule` receives the tasks that become ready; it must not run them re-entrantly.
-  LeaseTable(TimePoint now, std::function<void(Task)> schedule);
+  LeaseTable(TimePoint now, std::function<void(Task)> schedule,
+             size_t min_round_size = kMinRoundSize);
 
   /// `may_hold_earlier_leases` delays all replies until the client reports that it dropped the
   /// leases of earlier terms, or until they have run out.
@@ -95,6 +105,8 @@ class LeaseTable {
   /// Adds the updates for the reply to `heartbeat`; may clear `is_renewed`.
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
+  /// See LeaderContext::send_unlinked_inodes.
+  void send_unlinked_inodes(SessionId session, std::string inodes);
   /// Tells the holders of the file's record, without waiting for them.
   void announce_change(const client::LayoutChange& change);
   /// Completes the revocations whose leases have run out, forgets old grants, and revokes some
@@ -123,6 +135,7 @@ class LeaseTable {
     bool may_hold_earlier_leases = false;
     bool confirms_inode_revocations = false;
     uint32_t signals = 0;
+    std::string unlinked_inodes;
     std::vector<client::LayoutChange> layout_changes;
     Task wake;
   };
@@ -136,15 +149,28 @@ class LeaseTable {
     Task task;
   };
   struct SelectiveBarrier {
-    absl::btree_multiset<uint64_t> sequences;  // Of the pending revocations that it waits for.
+    SessionId caller = 0;  ///< It does not wait for the revocations of this session.
     Task task;
   };
   struct RevokingKey {
-    absl::btree_multiset<uint64_t> sequences;  // Of its pending revocations.
+    absl::btree_multimap<uint64_t, SessionId> sequences;  // Of its pending revocations.
     uint32_t operation = 0;
-    /// Each follows the last sequence that it waits for, in ascending order.
-    std::vector<std::pair<uint64_t, std::shared_ptr<Barrier>>> barriers;
-    std::vector<std::shared_ptr<SelectiveBarrier>> selective_barriers;
+    /// By the last sequence that each waits for.
+    absl::btree_multimap<uint64_t, std::shared_ptr<Barrier>> barriers;
+    /// Each has a sequence of its own, and waits for the lower ones.
+    absl::btree_map<uint64_t, SelectiveBarrier> selective_barriers;
+    absl::btree_set<std::pair<SessionId, uint64_t>> selective_barriers_by_caller;
+  };
+  struct Round {
+    /// Its revocations have the sequences in (previous_sequence, last_sequence].
+    uint64_t previous_sequence = 0;
+    uint64_t last_sequence = 0;
+    TimePoint progress_time;
+    int64_t size = 0;
+    bool has_progress = false;  ///< Since the last tick.
+    /// The revocations of the next round, by holder.
+    absl::btree_map<SessionId, uint64_t> deferred_sequences;
+    bool defers_late_sessions = false;
   };
   struct KeyOrder {
     bool operator()(const LeaseKey& left, const LeaseKey& right) const {
@@ -174,6 +200,20 @@ class LeaseTable {
   void revoke_caller_grants(const RenamePointer& rename, SessionId reader, TimePoint now);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now,
                     const RenamePointer& rename = nullptr);
+  /// As revoke_lease, but leaves the revocation of a record to its next round if one is running.
+  void revoke_in_round(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now,
+                       const RenamePointer& rename = nullptr);
+  /// Makes `key` pending, or records the `operation` of a further change.
+  RevokingKey& record_revoking_key(SessionId session, const LeaseKey& key, uint32_t operation,
+                                   TimePoint now);
+  void queue_revocation(Holder& holder, Revocation revocation, TimePoint now);
+  /// Makes a round of the revocations of `inode` since `previous_sequence`, if there are enough.
+  void start_round(InodeId inode, uint64_t previous_sequence, TimePoint now);
+  bool is_round_complete(InodeId inode, const Round& round) const;
+  /// Ends the round of `inode`, and sends the deferred revocations as the next one.
+  void advance_round(InodeId inode, TimePoint now);
+  void advance_completed_rounds(TimePoint now);
+  void advance_stalled_rounds(TimePoint now);
   /// Returns null unless one of `keys` has `is_renamed`.
   RenamePointer record_rename(std::span<const LeaseKey> keys, SessionId caller, TimePoint now);
   /// Drops a grant that a new one outlasts, as its eviction would revoke both.
@@ -182,6 +222,7 @@ class LeaseTable {
   void evict_old_grants(TimePoint now);
   /// Moves an old grant to the new generation if it may cover a directory's entry.
   bool retain_directory_grant(const Grants::value_type& grant, TimePoint now);
+  void release_selective_barriers(RevokingKey& pending);
   void complete_key_revocation(const LeaseKey& key, uint64_t sequence);
   void complete_revocation(Revocation& revocation);
   void complete_next_revocation(Holder& holder);
@@ -191,6 +232,7 @@ class LeaseTable {
   void wake_holder(Holder& holder);
 
   std::function<void(Task)> schedule_;
+  size_t min_round_size_;
   TimePoint earlier_leases_expiry_;
   std::map<SessionId, Holder> holders_;  // Ordered, so that tick() is deterministic.
   std::map<SessionId, Watch> watches_;
@@ -211,6 +253,8 @@ class LeaseTable {
   TimePoint next_eviction_time_;
   /// Ordered, because its destruction answers the waiting commands, which must be deterministic.
   absl::btree_map<LeaseKey, RevokingKey, KeyOrder> revoking_keys_;
+  absl::btree_map<InodeId, Round> rounds_;
+  std::vector<InodeId> completed_rounds_;  ///< A completion itself must queue no revocation.
   /// The last rename of each entry, for at least kMaxOwnKernelChangeDelay.
   client::GenerationalMap<LeaseKey, RenamePointer> recent_renames_;
   /// Those renames by directory, oldest first.

@@ -53,7 +53,7 @@ ServiceRunner::ServiceRunner(NodeContext& node, ShardId shard, const Registry::S
       type_(type),
       store_(std::move(store)),
       leader_(std::move(leader)),
-      strand_(node.workers.create_strand()),
+      strand_((type.is_monitor ? node.monitor_workers : node.workers).create_strand()),
       random_(generate_random_id()) {}
 
 void ServiceRunner::start() {
@@ -139,6 +139,10 @@ bool ServiceRunner::has_depot_reported(const pb::DepotInfo& depot) const {
 
 void ServiceRunner::signal_session(SessionId session, op::Signal signal) {
   if (const auto leader = leader_.lock()) leader->signal_session(session, signal);
+}
+
+void ServiceRunner::send_unlinked_inodes(SessionId session, const std::string& inodes) {
+  if (const auto leader = leader_.lock()) leader->send_unlinked_inodes(session, inodes);
 }
 
 void ServiceRunner::wait_for_revocations(const LeaseKey& key,

@@ -42,6 +42,7 @@ class ServiceRunner final : public LeaderContext,
   bool has_unlogged_rollback() const override;
   size_t get_min_packed_file_count() const override { return node_.min_packed_file_count; }
   void signal_session(SessionId session, op::Signal signal) override;
+  void send_unlinked_inodes(SessionId session, const std::string& inodes) override;
   void post(std::move_only_function<void()> function) override;
   void wait_for_revocations(const LeaseKey& key, std::move_only_function<void()> function) override;
   void confirm_applied_entries(std::move_only_function<void(Status)> callback) override;

@@ -146,6 +146,12 @@ void SessionTracker::propose_suspension(SessionId session, Liveness& liveness, b
 
 void SessionTracker::propose_heartbeat_age(SessionId session, Liveness& liveness, Duration duration,
                                            LeaseTable::Task on_success) {
+  const bool has_pending_end = duration == 0s && liveness.end_waiters;
+  const auto waiters =
+      has_pending_end ? liveness.end_waiters : std::make_shared<std::vector<LeaseTable::Task>>();
+  if (on_success) waiters->push_back(std::move(on_success));
+  if (has_pending_end) return;
+  liveness.end_waiters = duration == 0s ? waiters : nullptr;
   pb::SessionHeartbeatAge heartbeat_age;
   heartbeat_age.set_session(session);
   heartbeat_age.set_revision(++liveness.heartbeat_age_revision);
@@ -156,13 +162,15 @@ void SessionTracker::propose_heartbeat_age(SessionId session, Liveness& liveness
   }
   if (duration > 0s) liveness.open_heartbeat_age_revision = heartbeat_age.revision();
   auto finish = [this, session, revision = heartbeat_age.revision(),
-                 on_success = std::move(on_success)](const pb::MetaReply& reply) mutable {
-    if (reply.has_error()) return;
+                 waiters](const pb::MetaReply& reply) {
     const auto entry = sessions_.find(session);
+    if (entry != sessions_.end() && entry->second.end_waiters == waiters)
+      entry->second.end_waiters.reset();
+    if (reply.has_error()) return term_.mutex.defer([unanswered = std::move(*waiters)] {});
     if (entry != sessions_.end() && entry->second.open_heartbeat_age_revision < revision) {
       entry->second.open_heartbeat_age_revision = 0;
     }
-    if (on_success) term_.mutex.defer(std::move(on_success));
+    for (LeaseTable::Task& task : std::exchange(*waiters, {})) term_.mutex.defer(std::move(task));
   };
   term_.defer_command(op::kRecordHeartbeatAge, heartbeat_age, term_.make_locked(std::move(finish)));
 }
@@ -178,9 +186,11 @@ PendingReply SessionTracker::track_reply(SessionId session, uint64_t index, Pend
   if (record_seen_index(session, index)) return caller;
   auto end_heartbeat_age = [this, session,
                             caller = std::move(caller)](pb::MetaReply reply) mutable {
-    if (reply.has_error())
-      return term_.mutex.defer(bind_reply(std::move(caller), std::move(reply)));
     const auto current = sessions_.find(session);
+    if (reply.has_error() ||
+        (current != sessions_.end() && current->second.open_heartbeat_age_revision == 0)) {
+      return term_.mutex.defer(bind_reply(std::move(caller), std::move(reply)));
+    }
     if (current == sessions_.end()) return;
     propose_heartbeat_age(session, current->second, 0s,
                           bind_reply(std::move(caller), std::move(reply)));

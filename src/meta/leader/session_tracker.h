@@ -46,6 +46,8 @@ class SessionTracker {
     uint64_t heartbeat_age_revision = 0;
     /// Of the last record of a heartbeat age, from its proposal until the log has ended it; else 0.
     uint64_t open_heartbeat_age_revision = 0;
+    /// The tasks that wait for the last proposed record, while that is an unapplied end.
+    std::shared_ptr<std::vector<LeaseTable::Task>> end_waiters;
   };
 
   void send_transfer_notice(TimePoint now);
@@ -55,7 +57,7 @@ class SessionTracker {
   void check_silent_sessions();
   void propose_suspension(SessionId session, Liveness& liveness, bool is_suspended);
   /// A `duration` of 0 ends the heartbeat age. `on_success`, if set, runs once the record is
-  /// applied.
+  /// applied. An end that is already in flight is not proposed again.
   void propose_heartbeat_age(SessionId session, Liveness& liveness, Duration duration,
                              LeaseTable::Task on_success = nullptr);
 

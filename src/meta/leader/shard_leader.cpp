@@ -150,11 +150,16 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
   }
   if (handler.query)
     return run_query(handler, request, std::move(caller), std::move(callback), /*may_block=*/false);
+  post_service_call(handler, std::move(caller), std::move(*request.mutable_body()),
+                    std::move(callback));
+}
+
+void ShardLeader::post_service_call(const Registry::Handler& handler, Caller caller,
+                                    std::string body, MetaCallback callback) {
   const auto service =
       std::ranges::find(services_, handler.service_type, &ServiceRunner::get_service_type);
   CHECK(service != services_.end());
-  (*service)->post_call(handler, std::move(caller), std::move(*request.mutable_body()),
-                        std::move(callback));
+  (*service)->post_call(handler, std::move(caller), std::move(body), std::move(callback));
 }
 
 void ShardLeader::defer_query(const LeaseKey& key, const Registry::Handler& handler,
@@ -439,7 +444,14 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
 }
 
 bool ShardLeader::record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake) {
-  return sessions_.record_heartbeat(heartbeat, std::move(wake));
+  const bool is_renewed = sessions_.record_heartbeat(heartbeat, std::move(wake));
+  if (!is_renewed || heartbeat.unlinked_report().empty()) return is_renewed;
+  const auto& handlers = term_.node.registry.handlers;
+  if (const auto handler = handlers.find(op::kReportUnlinked.id); handler != handlers.end()) {
+    post_service_call(handler->second, {.session = heartbeat.session()},
+                      heartbeat.unlinked_report(), [](const pb::MetaReply&) {});
+  }
+  return true;
 }
 
 void ShardLeader::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {
@@ -482,6 +494,11 @@ void ShardLeader::add_refreshes(const pb::SessionHeartbeat& heartbeat, pb::Sessi
 void ShardLeader::signal_session(SessionId session, op::Signal signal) {
   const std::lock_guard lock(term_.mutex);
   leases_.get_leases().signal_session(session, signal);
+}
+
+void ShardLeader::send_unlinked_inodes(SessionId session, std::string inodes) {
+  const std::lock_guard lock(term_.mutex);
+  leases_.get_leases().send_unlinked_inodes(session, std::move(inodes));
 }
 
 void ShardLeader::announce_transfer(std::function<void()> proceed) {

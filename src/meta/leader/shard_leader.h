@@ -58,6 +58,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
+  void send_unlinked_inodes(SessionId session, std::string inodes);
   /// Runs `task` once no client can serve a value of `key` that an applied command has changed.
   void wait_for_revocations(LeaseKey key, LeaseTable::Task task);
   /// Gives the mounts notice of a planned transfer, and calls `proceed` when that has run out.
@@ -78,6 +79,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   // These require the mutex.
   /// Runs a query that reads `key` once the conflicting intents have ended.
+  void post_service_call(const Registry::Handler& handler, Caller caller, std::string body,
+                         MetaCallback callback);
   void defer_query(const LeaseKey& key, const Registry::Handler& handler, pb::MetaRequest request,
                    Caller caller, MetaCallback callback);
   /// Adds the new records of the followed inodes that `update` revokes, with leases.

@@ -26,10 +26,17 @@ using google::protobuf::UInt64Value;
 constexpr int kMaxDeleteBatch = 128;
 constexpr int kMaxReplySize = 4096;
 constexpr size_t kMaxWindowSize = 65536;
+/// The window also has room for this many inodes that wait for the eviction of a silent mount.
+constexpr size_t kMaxRetainedCount = size_t{1} << 22;
 /// Bounds the reads with which a quota refresh tries to avoid a round of reports.
 constexpr size_t kMaxInspectedInodes = 64;
 /// Bounds the reports that a session sends to one shard, whatever the rate of unlinks.
 constexpr Duration kRoundInterval = 250ms;
+/// A round reads the record of each session, so with very many the rounds are further apart.
+constexpr Duration kRoundIntervalPerSession = 500us;
+/// More mounts than this get the list in their heartbeats, which takes longer but needs no request.
+constexpr size_t kMaxSignalledCount = 8;
+constexpr int kMaxHeartbeatListSize = 1024;
 /// A session reports when it closes an inode; asking again repairs a lost or reordered report.
 constexpr Duration kHolderPollInterval = 2s;
 constexpr Duration kDeletionWaitTimeout = 2s;
@@ -80,13 +87,7 @@ class UnlinkedInodeService : public LeaderService {
 
   void report_unlinked(const Caller& caller, pb::ReportUnlinkedRequest request,
                        ReplyCallback<pb::ReportUnlinkedReply> callback) {
-    pb::ReportUnlinkedReply reply;
-    reply.set_cursor(request.cursor());
-    for (auto element = window_.upper_bound(request.cursor());
-         element != window_.end() && reply.inodes_size() < kMaxReplySize; ++element) {
-      reply.set_cursor(element->first);
-      reply.add_inodes(element->second.inode());
-    }
+    pb::ReportUnlinkedReply reply = list_inodes_after(request.cursor());
     reports_[caller.session] = {std::move(request), context_.get_time()};
     const bool is_last_report = reply.inodes().empty() &&
                                 awaited_sessions_.erase(caller.session) != 0 &&
@@ -111,7 +112,8 @@ class UnlinkedInodeService : public LeaderService {
     const bool is_idle = window_.empty() && !has_unloaded_elements_;
     if (is_idle || !deletable_.empty()) return;
     if (waiters_.empty() && context_.get_time() < next_round_time_) return;
-    next_round_time_ = context_.get_time() + kRoundInterval;
+    next_round_time_ = context_.get_time() +
+                       std::max(kRoundInterval, kRoundIntervalPerSession * std::ssize(reports_));
     // The sessions come from a snapshot no older than the window, so none is missed.
     const auto snapshot = context_.get_snapshot();
     if (has_unloaded_elements_) load_window(*snapshot);
@@ -131,6 +133,31 @@ class UnlinkedInodeService : public LeaderService {
     TimePoint start_time;
     ReplyCallback<pb::Empty> callback;
   };
+
+  pb::ReportUnlinkedReply list_inodes_after(uint64_t cursor) const {
+    pb::ReportUnlinkedReply list;
+    list.set_cursor(cursor);
+    for (auto element = window_.upper_bound(cursor);
+         element != window_.end() && list.inodes_size() < kMaxReplySize; ++element) {
+      list.set_cursor(element->first);
+      list.add_inodes(element->second.inode());
+    }
+    return list;
+  }
+
+  /// `lists` caches the serialized list after each cursor, which is empty if it is too long.
+  void request_report(SessionId session, uint64_t cursor, bool is_immediate,
+                      absl::flat_hash_map<uint64_t, std::string>& lists) {
+    if (!is_immediate) {
+      const auto [entry, is_new] = lists.try_emplace(cursor);
+      if (is_new) {
+        const pb::ReportUnlinkedReply list = list_inodes_after(cursor);
+        if (list.inodes_size() <= kMaxHeartbeatListSize) entry->second = list.SerializeAsString();
+      }
+      if (!entry->second.empty()) return context_.send_unlinked_inodes(session, entry->second);
+    }
+    context_.signal_session(session, op::Signal::kUnlinkedInodes);
+  }
 
   /// Returns false if no inode of the window counts against a quota.
   bool may_free_quota(const Reader& snapshot) const {
@@ -181,7 +208,10 @@ class UnlinkedInodeService : public LeaderService {
     absl::flat_hash_set<InodeId> held_inodes;
     absl::flat_hash_map<SessionId, Report> open_reports;
     std::vector<std::pair<uint64_t, uint64_t>> silent_mounts;  // Cursor and last seen index.
-    for (const SessionId session : list_mount_sessions(snapshot)) {
+    const std::vector<SessionId> sessions = list_mount_sessions(snapshot);
+    const bool is_immediate = !waiters_.empty() || sessions.size() <= kMaxSignalledCount;
+    absl::flat_hash_map<uint64_t, std::string> lists;
+    for (const SessionId session : sessions) {
       const Report& report = open_reports[session] = std::move(reports_[session]);
       const auto& open_inodes = report.content.open_inodes();
       const uint64_t cursor = report.content.cursor();
@@ -195,12 +225,12 @@ class UnlinkedInodeService : public LeaderService {
       }
       held_inodes.insert(open_inodes.begin(), open_inodes.end());
       if (cursor < last_index || (!open_inodes.empty() && report.time <= poll_time)) {
-        context_.signal_session(session, op::Signal::kUnlinkedInodes);
+        request_report(session, cursor, is_immediate, lists);
         if (!is_silent) awaited_sessions_.insert(session);
       }
     }
     reports_ = std::move(open_reports);
-    held_count_ = held_inodes.size();
+    size_t retained_count = 0;
     std::ranges::sort(silent_mounts);
     auto next_mount = silent_mounts.begin();
     std::optional<uint64_t> seen_index;  // Of the silent mounts that have not reported on `index`.
@@ -210,8 +240,14 @@ class UnlinkedInodeService : public LeaderService {
         seen_index = std::max(seen_index.value_or(0), next_mount->second);
       }
       const bool may_be_known = seen_index && unlinked.creation_index() <= *seen_index;
-      if (!may_be_known && !held_inodes.contains(unlinked.inode())) deletable_.push_back(index);
+      if (held_inodes.contains(unlinked.inode())) continue;
+      if (may_be_known) {
+        ++retained_count;
+      } else {
+        deletable_.push_back(index);
+      }
     }
+    held_count_ = held_inodes.size() + std::min(retained_count, kMaxRetainedCount);
     std::ranges::reverse(deletable_);
   }
 
@@ -236,7 +272,7 @@ class UnlinkedInodeService : public LeaderService {
   absl::btree_map<uint64_t, pb::UnlinkedInode> window_;
   uint64_t loaded_index_ = 0;
   bool has_unloaded_elements_ = true;
-  size_t held_count_ = 0;
+  size_t held_count_ = 0;  ///< Open, or possibly known to a silent mount.
   absl::flat_hash_map<SessionId, Report> reports_;
   /// Those that the last round signalled, without silent mounts, until they have reported.
   absl::flat_hash_set<SessionId> awaited_sessions_;

@@ -1,10 +1,30 @@
 #include "meta/server/heartbeat_service.h"
 
+#include <ranges>
+
+#include "common/hash.h"
 #include "common/metrics.h"
 #include "common/random.h"
 #include "protocol/meta_protocol.h"
 
 namespace exnode::meta {
+namespace {
+
+/// After a heartbeat without a renewal, the client soon asks again.
+constexpr Duration kUnrenewedHoldTime = 20ms;
+/// A new map wakes this many heartbeats at once, and as many after each further interval.
+constexpr int kAnnouncementBatchSize = 32;
+constexpr Duration kAnnouncementInterval = 10ms;
+
+/// Gives each session a fixed phase in the period, so that an announcement to all clients does not
+/// leave their heartbeats synchronized.
+Duration get_renewal_hold_time(SessionId session, TimePoint now) {
+  constexpr Duration kPeriod = meta_protocol::kRenewalHoldTime;
+  const Duration phase(mix_bits(session) % kPeriod.count());
+  return kPeriod - (now.time_since_epoch() + phase) % kPeriod;
+}
+
+}  // namespace
 
 struct HeartbeatService::Poll {
   struct Session {
@@ -43,13 +63,17 @@ void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
       });
       poll->sessions.push_back({&heartbeat, leader, is_renewed});
     }
-    // Without a renewal, the next tick answers, so that the client soon asks again.
-    hold_time = std::min(hold_time, is_renewed ? meta_protocol::kRenewalHoldTime : Duration());
+    if (!is_renewed) hold_time = kUnrenewedHoldTime;
+  }
+  const TimePoint now = Clock::now();
+  if (!poll->sessions.empty()) {
+    hold_time = std::min(hold_time,
+                         get_renewal_hold_time(poll->sessions.front().heartbeat->session(), now));
   }
   std::unique_lock lock(mutex_);
   const bool has_news = poll->request.leadership_version() != leadership_version_ ||
                         poll->request.map_version() < announced_map_version_;
-  if (!has_news && !poll->is_woken) polls_.emplace(Clock::now() + hold_time, poll);
+  if (!has_news && !poll->is_woken) polls_.emplace(now + hold_time, poll);
   lock.unlock();
   if (has_news) wake_poll(*poll);
   release_poll(*poll);
@@ -108,7 +132,14 @@ void HeartbeatService::tick() {
   announced_map_version_ = view->get_map().version();
   next_map_announcement_time_ =
       now + view->get_map().depots_size() * meta_protocol::kMapIntervalPerDepot;
-  wake_polls_until(TimePoint::max());
+  const auto polls = std::exchange(polls_, {});
+  int count = 0;
+  for (const auto& [deadline, poll] : polls | std::views::reverse) {
+    if (poll->is_woken) continue;
+    const Duration delay = count++ / kAnnouncementBatchSize * kAnnouncementInterval;
+    polls_.emplace(std::min(deadline, now + delay), poll);
+  }
+  wake_polls_until(now);
 }
 
 void HeartbeatService::wake_polls_until(TimePoint deadline) {

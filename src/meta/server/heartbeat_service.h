@@ -16,7 +16,7 @@ class HeartbeatService {
   void handle_heartbeat(pb::HeartbeatRequest request, rpc::Responder<pb::HeartbeatReply> responder);
   /// `term` is 0 if this node no longer leads `shard`.
   void announce_leadership(ShardId shard, uint64_t term);
-  /// Answers the heartbeats that are due, or all if the map has changed.
+  /// Answers the heartbeats that are due. A new map makes all of them due soon.
   void tick();
 
  private:

@@ -25,6 +25,8 @@ namespace {
 constexpr Duration kNodeTickInterval = 50ms;
 /// Adds to the wait for a silent mount's cache leases.
 constexpr Duration kReplicaTickInterval = 10ms;
+constexpr size_t kRaftThreadCount = 2;
+constexpr size_t kDepotThreadCount = 2;
 
 size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
 
@@ -50,12 +52,16 @@ class MetaNode final : public Daemon {
         context_{std::move(registry), WorkerPool(get_thread_count())},
         witness_(std::make_shared<SettingsWitness>(config.credentials_dir, config.node_id)),
         runtime_(get_thread_count(), "meta-io"),
+        raft_runtime_(kRaftThreadCount, "raft-io"),
+        depot_runtime_(kDepotThreadCount, "depot-io"),
         server_(runtime_, credentials_,
                 {.is_revoked =
                      [maps = context_.maps, witness = witness_](const rpc::Identity& peer) {
                        const auto cluster = maps->get_view();
                        return cluster && witness->is_revoked(cluster->get_map(), peer);
-                     }}),
+                     },
+                 .control_runtime = &raft_runtime_,
+                 .depot_runtime = &depot_runtime_}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
         scrubber_(std::in_place, replicas_),
         address_changes_(config),
@@ -90,14 +96,18 @@ class MetaNode final : public Daemon {
     heartbeat_timer_.cancel();
     scrubber_.reset();
     context_.workers.join();
+    context_.monitor_workers.join();
     client_.reset();
     host_.reset();
+    raft_runtime_.stop();
+    depot_runtime_.stop();
     runtime_.stop();
     replicas_.close_replicas();
   }
 
   Status start(std::vector<ShardId> recovered_shards) {
     runtime_.enable_polling();
+    raft_runtime_.enable_polling();
     TRY(load_state(std::move(recovered_shards)));
     client_ =
         client::create_meta_client(list_seed_addresses(), runtime_, credentials_, context_.maps);
@@ -115,15 +125,17 @@ class MetaNode final : public Daemon {
         .find_seen_entry =
             std::bind_front(&SeenPositionTable::find_seen_entry, &seen_position_table_),
         .witness_provider = &depot_witnesses_};
-    host_ = TRY(raft::Host::open(std::move(options), replicas_, server_, runtime_, credentials_));
+    options.channel_options.is_control_channel = true;
+    host_ =
+        TRY(raft::Host::open(std::move(options), replicas_, server_, raft_runtime_, credentials_));
     request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_,
                              relay_, seen_position_table_);
-    timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
-      context_.active_clock.get_time();
+    timer_ = depot_runtime_.start_periodic_timer(kNodeTickInterval,
+                                                 [this] { context_.active_clock.get_time(); });
+    replica_timer_ = runtime_.start_periodic_timer(kReplicaTickInterval, [this] {
+      replicas_.tick();
       heartbeats_.tick();
     });
-    replica_timer_ =
-        runtime_.start_periodic_timer(kReplicaTickInterval, [this] { replicas_.tick(); });
     TRY(server_.listen(config_.listen_address));
     heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
       pb::MetaNodeHeartbeatRequest request;
@@ -182,13 +194,16 @@ class MetaNode final : public Daemon {
   NodeContext context_;
   const std::shared_ptr<SettingsWitness> witness_;
   rpc::Runtime runtime_;
+  // Clients' traffic cannot occupy these, so an overload causes no election and no down depot.
+  rpc::Runtime raft_runtime_;
+  rpc::Runtime depot_runtime_;
   rpc::Server server_;
   ReplicaSet replicas_;
   std::optional<StoreScrubber> scrubber_;
   AddressChanges address_changes_;
   PeerFilter peer_filter_;
   SeenPositionTable seen_position_table_;
-  DepotWitnesses depot_witnesses_{*context_.maps, runtime_, credentials_};
+  DepotWitnesses depot_witnesses_{*context_.maps, raft_runtime_, credentials_};
   HeartbeatService heartbeats_;
   RelayService relay_;
   std::unique_ptr<client::MetaClient> client_;

@@ -16,12 +16,14 @@ namespace exnode::meta {
 struct NodeContext {
   Registry registry;
   WorkerPool workers;
+  WorkerPool monitor_workers{1};  ///< See Registry::add_monitor.
   std::shared_ptr<client::MapCache> maps = std::make_shared<client::MapCache>();
   ActiveClock active_clock;
   /// Of the last user's command on any shard, as all of them share the depots.
   std::atomic<TimePoint> foreground_time;
   ShareController share_controller;
   size_t min_packed_file_count = kMinPackedFileCount;
+  std::optional<size_t> min_round_size;  ///< Replaces kMinRoundSize for a simulation's few mounts.
   client::MetaClient* client = nullptr;
   rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/random.h"
 #include "protocol/reserved_lease_keys.h"
 
 namespace exnode::mount {
@@ -27,6 +28,18 @@ constexpr size_t kMinEvictionBatchSize = 64;
 constexpr size_t kMaxRefreshBatchSize = 256;
 /// Bounds the renewals in flight, whose replies share a connection with the heartbeats.
 constexpr size_t kMaxRefreshingCount = 16384;
+constexpr Duration kMinRetryDelay = 500us;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMaxRenewalDelay = 2s;
+
+Duration add_jitter(Duration limit) {
+  return limit * static_cast<int>(50 + generate_random_id() % 51) / 100;
+}
+
+/// Returns the random delay before `attempt`, which is at least 2.
+Duration draw_retry_delay(int attempt) {
+  return add_jitter(std::min(kMinRetryDelay * (1 << std::min(attempt - 2, 16)), kMaxRetryDelay));
+}
 
 }  // namespace
 
@@ -35,7 +48,8 @@ CacheInvalidator::CacheInvalidator(client::MetaClient& meta, client::NamespaceCl
                                    PageCache& pages, InodeSynchronizer& synchronizer,
                                    LateReplies& late_replies, rpc::Runtime& timers,
                                    std::stop_token stop_token)
-    : names_(names),
+    : meta_(meta),
+      names_(names),
       timeouts_(timeouts),
       nodes_(nodes),
       pages_(pages),
@@ -342,7 +356,7 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     const int max_attempt_count =
         revokes_file ? kMaxRevocationAttempts : client::NamespaceClient::kMaxLeaseAttempts;
     if (!unleased_inodes.empty() && attempt < max_attempt_count && !stop_token_.stop_requested()) {
-      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+      retry_refresh(std::move(unleased_inodes), hold, attempt + 1);
     }
     // A thread wake-up for each file of a batch would delay this I/O thread's heartbeats.
     if (inodes.size() == 1) {
@@ -353,6 +367,45 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     hold.reset();
     const std::lock_guard lock(mutex_);
     if (result) reply_times_[get_shard(inodes[0])] = Clock::now();
+    finish_call();
+  });
+}
+
+void CacheInvalidator::retry_refresh(std::vector<InodeId> inodes, RevocationHold hold,
+                                     int attempt) {
+  const InodeId inode = inodes.front();
+  if (inodes.size() == 1 && hold.use_count() > 0) {
+    std::unique_lock lock(mutex_);
+    const auto [entry, is_first] = retry_holds_.try_emplace(inode);
+    entry->second.push_back(std::move(hold));
+    lock.unlock();
+    if (is_first) schedule_file_retry(inode, attempt);
+    return;
+  }
+  // No reply can give a valid lease now, and check_open_files asks again.
+  if (hold.use_count() == 0 && meta_.awaits_renewal(get_shard(inode))) return;
+  start_call();
+  timers_.post_after(draw_retry_delay(attempt),
+                     [this, inodes = std::move(inodes), hold = std::move(hold), attempt]() mutable {
+                       refresh_files(std::move(inodes), std::exchange(hold, nullptr), attempt);
+                       const std::lock_guard lock(mutex_);
+                       finish_call();
+                     });
+}
+
+void CacheInvalidator::schedule_file_retry(InodeId inode, int attempt) {
+  start_call();
+  timers_.post_after(draw_retry_delay(attempt), [this, inode, attempt] {
+    if (attempt < kMaxRevocationAttempts && meta_.awaits_renewal(get_shard(inode)) &&
+        pages_.find_open_file(inode) && !stop_token_.stop_requested()) {
+      schedule_file_retry(inode, attempt + 1);
+    } else {
+      std::unique_lock lock(mutex_);
+      auto holds = std::move(retry_holds_.extract(inode).mapped());
+      lock.unlock();
+      refresh_files({inode}, std::make_shared<decltype(holds)>(std::move(holds)), attempt);
+    }
+    const std::lock_guard lock(mutex_);
     finish_call();
   });
 }
@@ -376,6 +429,7 @@ void CacheInvalidator::check_open_files() {
   acl_expiry_.tick();
   late_replies_.tick();
   absl::flat_hash_map<ShardId, std::vector<InodeId>> renewals;
+  RenewalDelays delays;
   for (const auto& file : pages_.list_active_files()) {
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
@@ -391,7 +445,7 @@ void CacheInvalidator::check_open_files() {
         synchronizer_.synchronize_inode(*record, stop_token_);
       });
     }
-    if (remaining >= kRenewalMargin) continue;
+    if (remaining >= kRenewalMargin || !is_renewal_due(file, cached.has_value(), delays)) continue;
     std::unique_lock lock(mutex_);
     if (refreshing_inodes_.size() >= kMaxRefreshingCount ||
         !refreshing_inodes_.insert(file.inode).second)
@@ -401,9 +455,24 @@ void CacheInvalidator::check_open_files() {
     batch.push_back(file.inode);
     if (batch.size() == kMaxRefreshBatchSize) refresh_files(std::exchange(batch, {}), nullptr);
   }
+  renewal_delays_ = std::move(delays);
   for (auto& [shard, batch] : renewals) {
     if (!batch.empty()) refresh_files(std::move(batch), nullptr);
   }
+}
+
+bool CacheInvalidator::is_renewal_due(const PageCache::CachedFile& file, bool is_cached,
+                                      RenewalDelays& delays) const {
+  // hide_expiring_size relies on the replies for a file with only read-only handles.
+  const bool may_hide_size = file.reader_count > 0 && file.writer_count == 0;
+  if (may_hide_size || (!is_cached && !meta_.awaits_renewal(get_shard(file.inode)))) return true;
+  const auto previous = renewal_delays_.find(file.inode);
+  RenewalDelay& delay = delays[file.inode];
+  if (previous != renewal_delays_.end()) delay = previous->second;
+  if (Clock::now() < delay.due_time) return false;
+  delay.interval = std::clamp(4 * delay.interval, kCheckInterval, kMaxRenewalDelay);
+  delay.due_time = Clock::now() + add_jitter(delay.interval);
+  return true;
 }
 
 void CacheInvalidator::post_check_task(InodeId inode, TaskPool::Task task) {

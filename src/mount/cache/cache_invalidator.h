@@ -49,6 +49,12 @@ class CacheInvalidator final : public client::LeaseListener {
   /// The revocation completes when its last copy is destroyed, or at its deadline.
   using RevocationHold = std::shared_ptr<void>;
 
+  struct RenewalDelay {
+    TimePoint due_time;
+    Duration interval{};
+  };
+  using RenewalDelays = absl::flat_hash_map<InodeId, RenewalDelay>;
+
   /// Exists while the kernel may still hold a revoked entry with a timeout.
   struct RevokedEntry {
     LeaseKey key;
@@ -75,6 +81,10 @@ class CacheInvalidator final : public client::LeaseListener {
   void expire_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
+  /// Repeats refresh_files after a delay. All retries of a single file share their requests.
+  void retry_refresh(std::vector<InodeId> inodes, RevocationHold hold, int attempt);
+  /// Sends the retry of `inode` after a delay, and not before the shard's leases are renewed.
+  void schedule_file_retry(InodeId inode, int attempt);
   /// Posts the tasks that bring the kernel up to `reply`, which lacks the records of failed
   /// `inodes`.
   void synchronize_files(const std::vector<InodeId>& inodes, const pb::GetInodesReply& reply,
@@ -83,9 +93,14 @@ class CacheInvalidator final : public client::LeaseListener {
   void drop_expiring_pages(const PageCache::CachedFile& file);
   void hide_expiring_size(const PageCache::CachedFile& file);
   void check_open_files();
+  /// For a file whose lease is short or absent. If the shard's renewals are late, no request can
+  /// change that, so this returns true at growing intervals. Stores the file's state in `delays`.
+  bool is_renewal_due(const PageCache::CachedFile& file, bool is_cached,
+                      RenewalDelays& delays) const;
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
 
+  client::MetaClient& meta_;
   client::NamespaceClient& names_;
   KernelTimeouts& timeouts_;
   DirectoryNodes& nodes_;
@@ -99,8 +114,10 @@ class CacheInvalidator final : public client::LeaseListener {
   size_t call_count_ = 0;
   absl::flat_hash_set<InodeId> checked_inodes_;
   absl::flat_hash_set<InodeId> refreshing_inodes_;
+  absl::flat_hash_map<InodeId, std::vector<RevocationHold>> retry_holds_;
   absl::flat_hash_map<InodeId, int> expiry_drop_counts_;  ///< Of the tasks in progress.
   absl::flat_hash_map<ShardId, TimePoint> reply_times_;   ///< Of the last successful refresh.
+  RenewalDelays renewal_delays_;                          ///< Used only by check_open_files.
   PageRevocations page_revocations_;                      // Outlives the tasks that use it.
   AclExpiry acl_expiry_;
   TaskPool tasks_;

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from many_mounts import create_cluster, list_role_processes
-from support import check_precondition, known_bug, run_command, wait_until
+from support import check_precondition, run_command, wait_until
 
 MOUNT_COUNT = 100
 HOLD_TIME_MS, WINDOW_MS = 400, 50
@@ -27,7 +27,6 @@ def measure_burst_share(leader):
 
 
 @pytest.mark.scale
-@known_bug("SC4", is_race=True)
 @pytest.mark.parametrize("changes_leader", [pytest.param(True, id="after_leader_change"),
                                             pytest.param(False, id="control_staggered_start")])
 def test_heartbeat_replies_are_spread_over_their_period(cluster, changes_leader):

@@ -9,13 +9,13 @@ import pytest
 
 from many_mounts import (count_events, create_cluster, limit_cpu_share, list_role_processes,
                          run_simultaneously)
-from support import check_precondition, known_bug, run_workers
+from support import check_precondition, run_workers
 
 RECORD_SIZE = 256
 MAX_MESSAGES_PER_APPEND = 20
 
 
-def measure_appends(cluster, mount_count, file_count, is_shared):
+def measure_appends(cluster, mount_count, file_count, is_shared, access_mode=os.O_WRONLY):
     """Appends one record from each mount to each file; returns event counts and call durations."""
     directory_name = f"appends-{mount_count}"
     (cluster.mounts[0] / directory_name).mkdir()
@@ -36,7 +36,7 @@ def measure_appends(cluster, mount_count, file_count, is_shared):
 
         def append_record(path):
             start_time = time.monotonic()
-            descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+            descriptor = os.open(path, access_mode | os.O_APPEND)
             os.write(descriptor, b"%0*d" % (RECORD_SIZE, index))
             os.close(descriptor)
             durations.append(time.monotonic() - start_time)
@@ -67,20 +67,21 @@ def measure_appends(cluster, mount_count, file_count, is_shared):
 
 
 @pytest.mark.scale
-@known_bug("SC1", is_race=True)
-@pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_file"),
-                                       pytest.param(False, id="control_own_files")])
-def test_messages_per_append_do_not_grow_with_mounts(cluster, is_shared):
+@pytest.mark.parametrize("is_shared, access_mode", [
+    pytest.param(True, os.O_WRONLY, id="shared_file"),
+    pytest.param(True, os.O_RDWR, id="shared_file_read_write"),
+    pytest.param(False, os.O_WRONLY, id="control_own_files"),
+])
+def test_messages_per_append_do_not_grow_with_mounts(cluster, is_shared, access_mode):
     """An append costs a constant number of messages. The metadata nodes share one core."""
     create_cluster(cluster, 200, "--meta-shards=1")
     with limit_cpu_share(cluster, list_role_processes(cluster, "meta"), competitor_count=0):
-        results = {mount_count: measure_appends(cluster, mount_count, 1, is_shared)
+        results = {mount_count: measure_appends(cluster, mount_count, 1, is_shared, access_mode)
                    for mount_count in (25, 50, 100, 200)}
     assert results[200]["messages_per_append"] <= MAX_MESSAGES_PER_APPEND, results
 
 
 @pytest.mark.scale
-@known_bug("SC1", is_race=True)
 @pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_files"),
                                        pytest.param(False, id="control_own_files")])
 def test_overloaded_leader_causes_no_retry_storm(cluster, is_shared):
@@ -90,3 +91,24 @@ def test_overloaded_leader_causes_no_retry_storm(cluster, is_shared):
         result = measure_appends(cluster, 200, 2, is_shared)
     assert result["messages_per_append"] <= MAX_MESSAGES_PER_APPEND, result
     assert result["depots_down"] == 0, result
+
+
+@pytest.mark.scale
+def test_messages_per_creation_in_open_directory_do_not_grow_with_mounts(cluster):
+    """Each mount has the directory open, and so leases it again after each revocation."""
+    create_cluster(cluster, 200, "--meta-shards=1")
+    meta_processes = list_role_processes(cluster, "meta")
+    results = {}
+    for mount_count in 25, 50, 100, 200:
+        directories = [mount / str(mount_count) for mount in cluster.mounts[:mount_count]]
+        directories[0].mkdir()
+        descriptors = [os.open(directory, os.O_RDONLY) for directory in directories]
+        initial_counts = count_events(cluster, meta_processes)
+        run_simultaneously(lambda index: os.mknod(directories[index] / str(index)), mount_count)
+        counts = count_events(cluster, meta_processes) - initial_counts
+        results[mount_count] = (counts["revocations"] + counts["get_inodes"]) / mount_count
+        for descriptor in descriptors:
+            os.close(descriptor)
+        assert len(os.listdir(directories[-1])) == mount_count
+    print(f"{results=}")
+    assert results[200] <= MAX_MESSAGES_PER_APPEND, results

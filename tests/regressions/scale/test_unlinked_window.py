@@ -7,14 +7,13 @@ import time
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS
-from support import (MIB, USER_ID, capture_error, check_precondition, known_bug, run_workers,
+from support import (MIB, USER_ID, capture_error, check_precondition, run_workers,
                      wait_until, write_synced_file)
 
 WORKER_COUNT = 12
 
 
 @pytest.mark.scale
-@known_bug("CN8")
 @pytest.mark.parametrize("old_file_count", [
     pytest.param(66_000, id="full_window"),
     pytest.param(1_200, id="control"),

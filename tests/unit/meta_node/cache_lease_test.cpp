@@ -415,7 +415,8 @@ TEST_F(LeaseTableTest, ForgottenLeasesAreObservations) {
 /// log index of its last change.
 class CoherenceSimulation {
  public:
-  explicit CoherenceSimulation(uint64_t seed) : random_(seed) {
+  CoherenceSimulation(uint64_t seed, size_t min_round_size)
+      : random_(seed), min_round_size_(min_round_size) {
     for (SessionId session = 0; session < clients_.size(); ++session) {
       table_.add_session(session + 1, false);
       clients_[session].session = session + 1;
@@ -516,10 +517,12 @@ class CoherenceSimulation {
   }
 
   std::mt19937_64 random_;
+  size_t min_round_size_;
   TimePoint now_{1h};
   uint64_t index_ = 0;
   std::vector<LeaseTable::Task> messages_;
-  LeaseTable table_{now_, [this](LeaseTable::Task task) { send_message(std::move(task)); }};
+  LeaseTable table_{now_, [this](LeaseTable::Task task) { send_message(std::move(task)); },
+                    min_round_size_};
   std::array<Client, 3> clients_;
   std::map<InodeId, uint64_t> values_;
   std::map<InodeId, uint64_t> acknowledged_;
@@ -527,11 +530,14 @@ class CoherenceSimulation {
 
 TEST(CacheCoherenceTest, NoCacheServesValueOlderThanAcknowledgedChange) {
   int hit_count = 0;
+  int round_hit_count = 0;
   for (uint64_t seed = 1; seed <= 50 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    hit_count += CoherenceSimulation(seed).run_steps(20'000);
+    hit_count += CoherenceSimulation(seed, kMinRoundSize).run_steps(20'000);
+    round_hit_count += CoherenceSimulation(seed, /*min_round_size=*/1).run_steps(20'000);
   }
   EXPECT_GT(hit_count, 50'000);
+  EXPECT_GT(round_hit_count, 50'000);
 }
 
 }  // namespace

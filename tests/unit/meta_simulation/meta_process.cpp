@@ -257,6 +257,7 @@ MetaProcess::MetaProcess(World& world, Oracle* oracle, NodeId node, const pb::Cl
       request_handler_(node, context_, replicas_, heartbeats_, *host_, server_, relay_,
                        seen_positions_) {
   context_.maps->offer_map(map);
+  if (node % 2 == 1) context_.min_round_size = 1;
   context_.announce_leadership = [this](ShardId shard, uint64_t term) {
     heartbeats_.announce_leadership(shard, term);
   };

@@ -1,0 +1,23 @@
+# SC1: simultaneous appends to one file overloaded its leader
+
+**Found by.** A run with 2,000 mounts, and an independent, model-run test on one machine.
+
+**Symptom.** One append from each of 2,000 mounts took over 208 s, with 200 elections and 177 depots marked down. With 200 mounts, each append cost 133 revocations and
+`get_inodes` requests.
+
+**Causes and fixes.** Each cause fed the next.
+
+| Cause | Fix |
+|---|---|
+| Each commit revoked from every mount with the file open, which leased it again | Changes share [rounds of revocations](../revocation-rounds.md) |
+| Each waiter copied all pending revocations, and each acknowledgment visited every waiter. Each waiter also revoked from every late session | Waiters are ordered by sequence and by caller, so an acknowledgment visits only those that it releases. Late sessions join a round |
+| After a lapse, each revocation started 64 requests without a delay | The retries of a file are merged, have a growing random delay, and wait for the renewal |
+| A reply that was 300 ms late moved a mount to a relay, which resent all its calls | A node whose kernel acknowledges the probe gets 2 s more |
+| Each heartbeat and reply of a late session proposed a Raft command | They share the one in flight |
+| Raft and the depots' heartbeats shared the mounts' threads | They have I/O threads of their own, and the monitors have a worker thread |
+
+**Test.** `tests/regressions/scale/test_shared_append.py`, `tests/unit/meta_node/revocation_round_test.cpp` and
+`ChannelTest.BusyThreadsDelayNoControlChannelAndNoDepot`. In the simulation, every second node uses rounds for any number of holders.
+
+**Cost.** A change that arrives during a round waits for that round's end before its own starts. A metadata node has five more threads. If a proxy acknowledges
+bytes that it does not forward, a relay takes over after 2.3 s instead of 0.5.
