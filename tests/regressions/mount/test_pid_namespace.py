@@ -284,7 +284,7 @@ def test_cap_fowner_overrides_sticky_bit_outside_pid_namespace(cluster):
 def test_squashed_root_is_refused_chdir_outside_pid_namespace(cluster):
     directory = create_cluster(cluster, has_pid_namespace=True)[0] / "directory"
     directory.mkdir(0o700)
-    cluster.run_exnode("client", "squash-root", "mount0")
+    run_command(cluster.binary, "client", "squash-root", "mount0", cwd=cluster.mounts[1])
     check_precondition(wait_until(lambda: capture_error(os.listdir, directory), 30),
                        "root was not squashed within 30 s")
     time.sleep(0.5)  # The kernel's timeouts from before the squash run out.
