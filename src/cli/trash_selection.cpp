@@ -156,6 +156,7 @@ std::string describe_removals(const MountPath& path, const Entries& entries) {
     summary.time_ns = std::max(summary.time_ns, entry->removal_time_ns());
   }
   std::vector<Summary> summaries;
+  summaries.reserve(summaries_by_id.size());
   for (const auto& [id, summary] : summaries_by_id) summaries.push_back(summary);
   std::ranges::sort(summaries, std::greater(), &Summary::time_ns);
   std::string text;

@@ -43,6 +43,13 @@ Result<client::CallOptions> authorize_call(Request& request, const op::Descripto
   return options;
 }
 
+Status check_shard_exists(client::MetaClient& meta, ShardId shard) {
+  if (shard < meta.get_cluster()->get_shard_count() ||
+      shard < TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count())
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", shard);
+}
+
 Result<std::string> forward_operation(Request& request, const pb::ControlRequest::Forward& call) {
   const auto entry = std::ranges::find(kUserOperations, call.operation(), &op::Descriptor::id);
   if (entry == kUserOperations.end()) {
@@ -64,6 +71,7 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
                       rpc::format_serial(revocation.serial()));
   }
   client::MetaClient& meta = request.mount.meta;
+  TRY(check_shard_exists(meta, call.shard()));
   if (call.timeout_ms() <= kMaxForwardTimeoutMs)
     options.timeout = std::chrono::milliseconds(call.timeout_ms());
   if (pb::SetPolicyRequest change;
@@ -119,7 +127,7 @@ RequestRules get_request_rules(const pb::ControlRequest& control) {
   // A forwarded operation has its version and its callers in its descriptor.
   return {
       .call_count = control.has_copies() ? 1 : 0,
-      .shard = control.forward().shard(),
+
       .reads_live_files = control.has_run_fsck() ||
                           std::ranges::count(kLiveFileQueries, control.forward().operation()) != 0};
 }
@@ -135,10 +143,7 @@ Status admit_request(Request& request, const RequestRules& rules) {
                       "{} needs format version {}; upgrade every metadata node", rules.feature,
                       rules.format_version);
   }
-  if (rules.shard >= meta.get_cluster()->get_shard_count() &&
-      rules.shard >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", rules.shard);
-  }
+  TRY(check_shard_exists(meta, rules.shard));
   if (rules.reads_live_files && request.mount.is_snapshot) {
     return make_error(ErrorCode::kInvalidArgument,
                       "this mount shows a snapshot, which cannot answer that; use a live mount");
