@@ -4,7 +4,6 @@
 #include <absl/debugging/symbolize.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -17,6 +16,7 @@
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "rpc/credentials.h"
+#include "rpc/metrics_server.h"
 
 #ifdef EXNODE_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
@@ -55,19 +55,13 @@ void expand_descriptor_table() {
 }
 
 /// Waits for `address`, which the process of a mount keeps for about 2 s after `umount` returns.
-Result<std::unique_ptr<prometheus::Exposer>> start_metrics_server(const std::string& address) {
+Status serve_metrics(const std::string& address) {
   constexpr Duration kListenTimeout = 5s;
-  if (address.empty()) return nullptr;
+  if (address.empty()) return {};
   for (const TimePoint deadline = Clock::now() + kListenTimeout;;
        std::this_thread::sleep_for(100ms)) {
-    try {
-      auto exposer = std::make_unique<prometheus::Exposer>(address, /*num_threads=*/1);
-      exposer->RegisterCollectable(get_metrics_registry());
-      return exposer;
-    } catch (const std::exception&) {
-      if (Clock::now() >= deadline)
-        return make_error(ErrorCode::kIo, "cannot listen on metrics_address={}", address);
-    }
+    Status status = rpc::start_metrics_server(address);
+    if (status || Clock::now() >= deadline) return status;
   }
 }
 
@@ -92,6 +86,7 @@ Result<std::unique_ptr<Daemon>> start_with_retries(const DaemonStarter& start,
     if (const timespec no_wait{}; sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
       return nullptr;
     spdlog::warn("waiting for the cluster: {}", daemon.error());
+    sd_notify(/*unset_environment=*/0, "READY=1");  // The host's boot must not wait for it too.
   }
 }
 
@@ -145,10 +140,7 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   expand_descriptor_table();
   TRY(configure_logging(config.name, config.log_file));
   get_gauge("exnode_start_time_seconds", "When the process started").SetToCurrentTime();
-  auto metrics_server = TRY(start_metrics_server(config.metrics_address));
-  // Its destructor would delay the exit by up to 2 s, the timeout of CivetWeb's poll for
-  // connections.
-  [[maybe_unused]] static const auto* volatile const permanent_server = metrics_server.release();
+  TRY(serve_metrics(config.metrics_address));
 
   std::unique_ptr<Daemon> daemon =
       TRY(start_with_retries(start, stop_signals, options.ready_descriptor));

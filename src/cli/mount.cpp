@@ -14,8 +14,19 @@ struct MountOptions : DaemonOptions {
   int start_lock_descriptor = -1;
 };
 
+/// Otherwise the daemon would keep the file system of that directory busy, and hold its locks.
+Status release_callers_files(const MountOptions& options) {
+  if (chdir("/") != 0) return make_system_error("change the directory to", "/");
+  const auto [low, high] = std::minmax(options.ready_descriptor, options.start_lock_descriptor);
+  for (int descriptor = STDERR_FILENO + 1; descriptor < high; ++descriptor) {
+    if (descriptor != low) close(descriptor);
+  }
+  closefrom(std::max(high, STDERR_FILENO) + 1);
+  return {};
+}
+
 Status run_mount(const MountOptions& options) {
-  MountConfig config = TRY(load_mount_config(options.config_path));
+  MountConfig config = TRY(load_mount_config(std::filesystem::absolute(options.config_path)));
   if (!options.mount_point.empty()) {
     config.mount_point = std::filesystem::absolute(options.mount_point);
   }
@@ -27,6 +38,7 @@ Status run_mount(const MountOptions& options) {
   // The host's mount of the live file system has the same configuration file.
   if (!options.snapshot_name.empty()) config.metrics_address.clear();
   config.restrictions = options.restrictions;
+  if (options.start_lock_descriptor >= 0) TRY(release_callers_files(options));
   return run_daemon(options, config, [&] {
     auto daemon = mount::start_mount(config, EXNODE_VERSION, options.snapshot_name);
     if (daemon && options.start_lock_descriptor >= 0) close(options.start_lock_descriptor);
@@ -47,7 +59,8 @@ void add_mount_command(CLI::App& app) {
   command.add_option("--restriction", options->restrictions, "A mount option; may be repeated")
       ->check(CLI::IsMember({"ro", "noexec", "nosuid", "nodev"}));
   command.add_option("--start-lock-fd", options->start_lock_descriptor,
-                     "Close this file descriptor once the file system is mounted");
+                     "Close this file descriptor once the file system is mounted, and the other "
+                     "inherited ones at once");
   set_action(command, [options] { return run_mount(*options); });
 }
 

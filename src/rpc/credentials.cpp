@@ -81,8 +81,13 @@ bool add_authorities(SSL_CTX* context, const std::string& pem) {
   while (const Certificate authority{PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)}) {
     if (X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) return false;
   }
-  ERR_clear_error();  // The end of the text is reported as an error.
-  return true;
+  // The end of the text is reported as an error too, and so is a cut within a certificate's header.
+  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  ERR_clear_error();
+  constexpr std::string_view kEndLine = "-----END CERTIFICATE-----";
+  const size_t end_index = pem.rfind(kEndLine);
+  return is_at_end && end_index != std::string::npos &&
+         pem.find("\n-", end_index + kEndLine.size()) == std::string::npos;
 }
 
 /// Fails if the context's certificate has expired or is not from a CA that the context trusts.

@@ -13,6 +13,8 @@ namespace {
 
 /// Bounds the entries that one registration adds to the map.
 constexpr DepotId kMaxMissingDepotCount = 4096;
+/// From this version, a disk's own entry does not keep it from registering at a new address.
+constexpr uint32_t kMovedDiskFormatVersion = 5;
 
 Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
   auto& depots = *map.mutable_depots();
@@ -25,10 +27,11 @@ Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
 
 /// A new disk replaces the depot of its name. One that still runs elsewhere means that a
 /// configuration was copied, and replacing it would discard its fragments. One that is down may
-/// only be paused or restarting.
+/// only be paused or restarting. `own_id` is that of the registering disk, or 0 for a new one.
 Status check_name_is_free(const CommandContext& context, const pb::ClusterMap& map,
-                          const pb::DepotInfo& info) {
+                          const pb::DepotInfo& info, DepotId own_id) {
   for (const pb::DepotInfo& other : map.depots()) {
+    if (other.id() == own_id && context.format_version >= kMovedDiskFormatVersion) continue;
     if (other.name() != info.name() || other.address() == info.address()) continue;
     if (context.format_version >= 3 && other.state() == pb::DEPOT_STATE_DOWN) {
       return make_error(ErrorCode::kConflict,
@@ -94,7 +97,7 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   auto reply = context.store.load<pb::RegisterDepotReply>(disk_key);
   const bool is_new_disk = !reply;
   if (is_new_disk) {
-    TRY(check_name_is_free(context, map, info));
+    TRY(check_name_is_free(context, map, info, 0));
     reply.emplace().set_depot(TRY(assign_depot_id(context, map, request)));
     TRY(find_depot(map, reply->depot()))->set_tier(info.tier());
     context.store.store(disk_key, *reply);
@@ -102,7 +105,7 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   pb::DepotInfo& depot = *TRY(find_depot(map, reply->depot()));
   if (context.format_version >= 2 && !is_new_disk) {
     TRY(check_disk_is_free(depot, info));
-    TRY(check_name_is_free(context, map, info));
+    TRY(check_name_is_free(context, map, info, depot.id()));
   }
   if (depot.tier() != info.tier() && info.used_bytes() > 0) {
     return make_error(ErrorCode::kConflict,

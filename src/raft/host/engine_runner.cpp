@@ -25,6 +25,15 @@ void wake_apply_thread(GroupSignals& signals) {
   signals.task_ready.notify_one();
 }
 
+/// A write that hangs adds a sample this often, so that an alert need not wait for its end.
+constexpr Duration kUnfinishedWriteSampleInterval = 1s;
+
+prometheus::Histogram& get_sync_latency() {
+  static prometheus::Histogram& histogram = get_latency_histogram(
+      "exnode_raft_log_sync_seconds", "Time to write and sync one batch of the Raft log.");
+  return histogram;
+}
+
 }  // namespace
 
 void exit_on_error(const Status& status, std::string_view operation) {
@@ -73,6 +82,7 @@ void EngineRunner::start(std::function<bool()> is_overloaded,
                                                 Lock lock = lock_engine();
                                                 engine_->set_overloaded(is_overloaded());
                                                 engine_->handle_tick();
+                                                sample_unfinished_write();
                                                 dispatch(lock);
                                               });
 }
@@ -204,12 +214,18 @@ void EngineRunner::run_log_thread() {
   }
 }
 
+void EngineRunner::sample_unfinished_write() {
+  const TimePoint now = Clock::now();
+  if (started_write_count_ != finished_write_count_ &&
+      now - write_sample_time_ >= kUnfinishedWriteSampleInterval)
+    get_sync_latency().Observe(get_seconds(now - std::exchange(write_sample_time_, now)));
+}
+
 void EngineRunner::write_log(Lock& lock) {
-  static prometheus::Histogram& sync_latency = get_latency_histogram(
-      "exnode_raft_log_sync_seconds", "Time to write and sync one batch of the Raft log.");
   update_time();
   LogWrite write = engine_->start_log_write(log_->is_file_start());
   ++started_write_count_;
+  write_sample_time_ = Clock::now();
   dispatch(lock);  // The followers write the new entries while this node does.
   lock.unlock();
   const TimePoint start_time = Clock::now();
@@ -217,7 +233,7 @@ void EngineRunner::write_log(Lock& lock) {
   const Result<LogPosition> position = log_->append_batch(write.batch);
   pacer_->finish_request(request);
   if (!position) exit_on_error(std::unexpected(position.error()), "write the log");
-  sync_latency.Observe(get_seconds(Clock::now() - start_time));
+  get_sync_latency().Observe(get_seconds(Clock::now() - start_time));
   lock = lock_engine();
   engine_->finish_log_write(*position);
   ++finished_write_count_;

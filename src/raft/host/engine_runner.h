@@ -74,6 +74,7 @@ class EngineRunner : public std::enable_shared_from_this<EngineRunner> {
   void send_envelopes(Lock& lock);
   void send_witness_request(const pb::WitnessRequest& request);
   rpc::Channel* get_channel(NodeId node);
+  void sample_unfinished_write();
 
   const HostOptions options_;
   rpc::Runtime& runtime_;
@@ -93,6 +94,7 @@ class EngineRunner : public std::enable_shared_from_this<EngineRunner> {
   bool is_running_ = false;
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_count_ = 0;
+  TimePoint write_sample_time_;  ///< The start of the write in progress, or its last sample.
   std::vector<pb::RaftEnvelope> unsent_envelopes_;
   std::vector<pb::WitnessRequest> unsent_witness_requests_;
   bool is_sending_ = false;  ///< One thread sends for all, which keeps envelopes in order.

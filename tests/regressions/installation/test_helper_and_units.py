@@ -9,7 +9,7 @@ import pytest
 
 from host_settings import enter_private_namespaces
 from support import (SOURCE_DIRECTORY, check_precondition, create_directory, format_result,
-                     known_bug, make_depot_option, run_command)
+                     make_depot_option, run_command)
 
 PACKAGING_DIRECTORY = SOURCE_DIRECTORY / "packaging"
 NOBODY_ID = 65534
@@ -32,7 +32,6 @@ def mount_snapshot(cluster, command_prefix=(), cwd="/"):
                 create_directory(cluster.directory / "nightly"), "-o", "snapshot=nightly", cwd=cwd)
 
 
-@known_bug("AS9")
 @pytest.mark.parametrize("directory_name", [pytest.param("mnt0", id="live_mount"),
                                             pytest.param(".", id="control")])
 def test_daemon_leaves_the_callers_directory(cluster, directory_name):
@@ -42,7 +41,6 @@ def test_daemon_leaves_the_callers_directory(cluster, directory_name):
     assert result.returncode == 0, format_result(result)
 
 
-@known_bug("AS9")
 @pytest.mark.parametrize("flock_options", [pytest.param([], id="inherited_descriptor"),
                                            pytest.param(["--close"], id="control")])
 def test_daemon_closes_the_callers_descriptors(cluster, flock_options):
@@ -67,7 +65,6 @@ def list_boot_predecessors(cluster, unit_name):
     return [line.split()[1] for line in lines if line.split()[:1] == ["After:"]]
 
 
-@known_bug("AS10")
 @pytest.mark.parametrize("role, name, unit_name", [
     pytest.param("migrator", "migrator0", "exnode-migrator.service", id="migrator"),
     pytest.param("archiver", "archiver0", "exnode-archiver.service", id="archiver"),

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from host_settings import read_config, scrape_metrics, set_config_value, split_address
-from support import format_result, known_bug, make_depot_option, run_command
+from support import format_result, make_depot_option, run_command
 
 SYNC_METRIC = "exnode_raft_log_sync_seconds"
 
@@ -17,7 +17,6 @@ def create_cluster(cluster, meta_node_count=1):
                    "--meta-shards=1", "--migrators=1", make_depot_option(3))
 
 
-@known_bug("AS6")
 @pytest.mark.parametrize("is_idle", [pytest.param(True, id="idle_connection"),
                                      pytest.param(False, id="control")])
 def test_scrape_succeeds_beside_another_connection(cluster, is_idle):
@@ -34,7 +33,6 @@ def test_scrape_succeeds_beside_another_connection(cluster, is_idle):
     assert samples, f"the scrape of {address} timed out after 10 s"
 
 
-@known_bug("AS7")
 @pytest.mark.parametrize("key", ["metrics_address", pytest.param("listen_address", id="control")])
 def test_depot_starts_with_ipv6_address(cluster, key):
     create_cluster(cluster)
@@ -54,7 +52,6 @@ def count_slow_syncs(address):
     return samples[f"{SYNC_METRIC}_count"] - fast_count
 
 
-@known_bug("AS8")
 @pytest.mark.parametrize("is_thawed", [pytest.param(False, id="hung_disk"),
                                        pytest.param(True, id="control")])
 def test_hung_metadata_disk_reaches_an_alert(cluster, is_thawed):

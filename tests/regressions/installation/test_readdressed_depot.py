@@ -3,7 +3,7 @@
 import pytest
 
 from host_settings import read_config, set_config_value, split_address
-from support import (MIB, format_result, known_bug, make_content, make_depot_option, run_command,
+from support import (MIB, format_result, make_content, make_depot_option, run_command,
                      wait_until)
 
 DEPOT_NAMES = [f"ssd-{index}" for index in range(3)]
@@ -18,7 +18,6 @@ def restart_depots(cluster, names, port_increment):
         cluster.start_process(name)
 
 
-@known_bug("AS5")
 @pytest.mark.parametrize("port_increment", [pytest.param(500, id="new_address"),
                                             pytest.param(0, id="control")])
 def test_restarted_depots_serve_their_files(cluster, port_increment):
@@ -34,7 +33,6 @@ def test_restarted_depots_serve_their_files(cluster, port_increment):
         f"{format_result(result)}, log={cluster.read_logs('ssd-0').splitlines()[-1]}"
 
 
-@known_bug("AS5")
 @pytest.mark.parametrize("port_increment", [pytest.param(500, id="new_address"),
                                             pytest.param(0, id="control")])
 def test_depot_returns_during_its_maintenance_window(cluster, port_increment):

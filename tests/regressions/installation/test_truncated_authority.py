@@ -4,12 +4,11 @@ import time
 
 import pytest
 
-from support import MIB, format_result, known_bug, make_content, make_depot_option, run_command
+from support import MIB, format_result, make_content, make_depot_option, run_command
 
 CONTENT = make_content("file", MIB)
 
 
-@known_bug("AS4")
 @pytest.mark.parametrize("truncated_index", [pytest.param(1, id="second_certificate"),
                                              pytest.param(0, id="control")])
 def test_truncated_authority_file_keeps_previous_credentials(cluster, truncated_index):
