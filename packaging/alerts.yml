@@ -24,7 +24,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Segments have too few fragments; run `exnode status` and `exnode fsck`"}
       - alert: ExnodeRepairStalled
-        expr: sum(exnode_meta_degraded_segments) > 0 and sum(delta(exnode_meta_degraded_segments[30m])) >= 0
+        expr: >-
+          sum(exnode_meta_degraded_segments) > (sum(exnode_meta_maintenance_segments) or vector(0))
+          and delta(sum(exnode_meta_degraded_segments)[30m:1m]) >= 0
         for: 30m
         labels: {severity: critical}
         annotations: {summary: "Degraded segments are not being rebuilt; run `exnode status`"}

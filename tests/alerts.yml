@@ -50,6 +50,19 @@ tests:
       - expr: count(ALERTS{alertname="ExnodeRepairStalled", alertstate="firing"})
         eval_time: 32m
         exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m  # A change of leader does not hide the stall.
+    input_series:
+      - {series: 'exnode_meta_degraded_segments{instance="a"}', values: '0 5x19 0x40'}
+      - {series: 'exnode_meta_degraded_segments{instance="b"}', values: '_x21 5x40'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeRepairStalled", alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m  # Nothing is rebuilt during a maintenance.
+    input_series:
+      - {series: 'exnode_meta_degraded_segments', values: '0 5x60'}
+      - {series: 'exnode_meta_maintenance_segments', values: '0 5x60'}
+    alert_rule_test: [{eval_time: 45m, alertname: ExnodeRepairStalled}]
   - interval: 1m
     input_series:
       - {series: 'exnode_meta_misplaced_segments', values: '0 1x60'}

@@ -90,9 +90,9 @@ void add_depot_command(CLI::App& app) {
   auto& drain = *command.add_subcommand("drain", "Move all fragments off a depot (root only)");
   drain.footer("Example:\n  exnode depot drain capacity3 --mount /mnt/exnode");
   auto* name = drain.add_option("NAME", drain_options->depot_name, "The depot");
-  auto* host =
-      drain.add_option("--host", *drain_options->scope.mutable_host(), "All depots of a host");
-  drain.add_option("--room", *drain_options->scope.mutable_room(), "All depots of a room")
+  auto* host = add_label_option(drain, "--host", *drain_options->scope.mutable_host(),
+                                "All depots of a host");
+  add_label_option(drain, "--room", *drain_options->scope.mutable_room(), "All depots of a room")
       ->excludes(name, host->excludes(name));
   drain.add_flag("--cancel", drain_options->is_cancelled, "Return the depot to service");
   add_mount_option(drain, drain_options->mount_path);

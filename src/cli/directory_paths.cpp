@@ -5,6 +5,22 @@
 
 namespace exnode::cli {
 
+Result<std::vector<pb::Inode>> fetch_inodes(mount::ControlClient& client,
+                                            std::vector<InodeId> ids) {
+  std::ranges::sort(ids);
+  std::vector<pb::Inode> inodes;
+  for (auto next = ids.begin(); next != ids.end();) {
+    pb::GetInodesRequest request;
+    const ShardId shard = get_shard(*next);
+    while (next != ids.end() && get_shard(*next) == shard &&
+           request.inodes_size() < op::kMaxInodeBatch)
+      request.add_inodes(*next++);
+    auto reply = TRY(client.call(op::kGetInodes, shard, request));
+    std::ranges::move(*reply.mutable_inodes(), std::back_inserter(inodes));
+  }
+  return inodes;
+}
+
 void DirectoryPaths::add_removed_directory(InodeId directory, const pb::Inode::LinkName& name) {
   removed_names_[directory] = name;
 }
@@ -13,26 +29,17 @@ Status DirectoryPaths::fetch_names(std::vector<InodeId> directories) {
   while (!directories.empty()) {
     std::erase_if(directories,
                   [&](InodeId id) { return id == kRootInode || !names_.try_emplace(id).second; });
-    std::ranges::sort(directories);
     std::vector<InodeId> parents;
-    for (auto next = directories.begin(); next != directories.end();) {
-      pb::GetInodesRequest request;
-      const ShardId shard = get_shard(*next);
-      while (next != directories.end() && get_shard(*next) == shard &&
-             request.inodes_size() < op::kMaxInodeBatch)
-        request.add_inodes(*next++);
-      const auto reply = TRY(client_.call(op::kGetInodes, shard, request));
-      for (const pb::Inode& inode : reply.inodes()) {
-        pb::Inode::LinkName& name = names_[inode.id()];
-        name.set_directory(parents.emplace_back(inode.parent()));
-        name.set_name(inode.link_name());
-      }
-      for (const InodeId id : request.inodes()) {
-        const auto removed = removed_names_.find(id);
-        if (removed == removed_names_.end() || names_[id].directory() != 0) continue;
-        names_[id] = removed->second;
-        parents.push_back(removed->second.directory());
-      }
+    for (const pb::Inode& inode : TRY(fetch_inodes(client_, directories))) {
+      pb::Inode::LinkName& name = names_[inode.id()];
+      name.set_directory(parents.emplace_back(inode.parent()));
+      name.set_name(inode.link_name());
+    }
+    for (const InodeId id : directories) {
+      const auto removed = removed_names_.find(id);
+      if (removed == removed_names_.end() || names_[id].directory() != 0) continue;
+      names_[id] = removed->second;
+      parents.push_back(removed->second.directory());
     }
     directories = std::move(parents);
   }

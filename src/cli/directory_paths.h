@@ -8,6 +8,9 @@
 
 namespace exnode::cli {
 
+/// Returns those of `ids` that exist. Requires an administrator.
+Result<std::vector<pb::Inode>> fetch_inodes(mount::ControlClient& client, std::vector<InodeId> ids);
+
 /// Finds the current paths of directories from their inodes. Requires an administrator.
 class DirectoryPaths {
  public:

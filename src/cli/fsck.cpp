@@ -1,4 +1,7 @@
+#include <map>
+
 #include "cli/command.h"
+#include "cli/directory_paths.h"
 #include "cli/output.h"
 #include "common/text.h"
 #include "mount/control/control_client.h"
@@ -25,6 +28,41 @@ Json convert_counts(const pb::FsckReport& report) {
           {"checked_inodes", report.checked_inodes()}};
 }
 
+struct FormerName {
+  std::string path;  ///< Escaped. Only the last name if the directory is deleted.
+  std::string holder;
+};
+
+const char* get_holder(const pb::Inode& inode) {
+  if (inode.snapshot_file() != 0) return "snapshot";
+  return inode.trash_entry_count() != 0 ? "trash" : "mount";
+}
+
+/// Returns the last names of the damaged files that have none.
+Result<std::map<InodeId, FormerName>> fetch_former_names(mount::ControlClient& client,
+                                                         const pb::FsckReport& report) {
+  std::vector<InodeId> ids;
+  for (const auto& file : report.damaged_files()) {
+    if (file.path().empty()) ids.push_back(file.inode());
+  }
+  const std::vector<pb::Inode> inodes = TRY(fetch_inodes(client, std::move(ids)));
+  std::vector<InodeId> directories;
+  for (const pb::Inode& inode : inodes) {
+    if (inode.link_directory() != 0) directories.push_back(inode.link_directory());
+  }
+  DirectoryPaths paths(client);
+  TRY(paths.fetch_names(std::move(directories)));
+  std::map<InodeId, FormerName> names;
+  for (const pb::Inode& inode : inodes) {
+    if (inode.link_name().empty()) continue;
+    const std::string* directory = paths.find_path(inode.link_directory());
+    names[inode.id()] = {
+        (directory != nullptr ? *directory + "/" : "") + escape_text(inode.link_name()),
+        get_holder(inode)};
+  }
+  return names;
+}
+
 Status check_file_system(const FsckOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const pb::FsckReport report = TRY(client.run_fsck());
@@ -39,12 +77,20 @@ Status check_file_system(const FsckOptions& options) {
     document["unreachable_depots"].push_back(depot);
     rows.push_back({"unreachable depot", depot});
   }
+  const auto former_names =
+      fetch_former_names(client, report).value_or(std::map<InodeId, FormerName>());
   for (const auto& file : report.damaged_files()) {
     const std::string path = escape_text(file.path());
     document["damaged_files"].push_back(
         {{"inode", file.inode()}, {"path", path}, {"unreadable", file.is_unreadable()}});
-    rows.push_back({file.is_unreadable() ? "unreadable file" : "degraded file",
-                    path.empty() ? fmt::format("(unlinked inode {})", file.inode()) : path});
+    std::string description =
+        path.empty() ? fmt::format("(unlinked inode {})", file.inode()) : path;
+    if (const auto former = former_names.find(file.inode()); former != former_names.end()) {
+      const auto& [former_path, holder] = former->second;
+      document["damaged_files"].back().update({{"former_path", former_path}, {"kept_by", holder}});
+      description = fmt::format("(formerly {}, kept by the {})", former_path, holder);
+    }
+    rows.push_back({file.is_unreadable() ? "unreadable file" : "degraded file", description});
   }
   for (const std::string& problem : report.problems()) {
     document["problems"].push_back(escape_text(problem));

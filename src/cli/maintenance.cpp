@@ -64,8 +64,9 @@ void add_scope_options(CLI::App& command, MaintenanceOptions& options) {
   const auto is_nonempty = [](const std::string& label) {
     return label.empty() ? "the label is empty" : "";
   };
-  auto* room = command.add_option("--room", *options.scope.mutable_room(), "All depots of a room");
-  command.add_option("--host", *options.scope.mutable_host(), "All depots of a host")
+  auto* room =
+      add_label_option(command, "--room", *options.scope.mutable_room(), "All depots of a room");
+  add_label_option(command, "--host", *options.scope.mutable_host(), "All depots of a host")
       ->check(is_nonempty)
       ->excludes(room->check(is_nonempty));
   add_mount_option(command, options.mount_path);

@@ -6,12 +6,14 @@
 #include "cli/bootstrap.h"
 #include "cli/daemon_runner.h"
 #include "cli/depot_health.h"
+#include "cli/mount_access.h"
 #include "cli/restore.h"
 #include "common/units.h"
 #include "meta/recovery/shard_recovery.h"
 #include "meta/server/address_changes.h"
 #include "meta/server/meta_node.h"
 #include "mount/control/control_client.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/cluster.h"
 #include "protocol/operations/lineage.h"
 
@@ -244,11 +246,24 @@ Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& c
   return {};
 }
 
-Status print_unreferenced_bytes(mount::ControlClient& client) {
+Status print_unreferenced_bytes(mount::ControlClient& client, const ClusterView& cluster,
+                                const ResumeOptions& options) {
+  // The release that added this operation also added the count.
+  if (const auto status = client.call(op::kGetBackupStatus, kRootShard, {});
+      !status && is_unknown_to_mount(status.error())) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "this mount's release cannot count the bytes that depots would delete; mount "
+                      "it again, or pass --mount with an upgraded one");
+  }
   const pb::FsckReport report = TRY(client.run_fsck());
   fmt::print(
       "Depots hold {} bytes ({}) that no file references; resuming reclamation deletes them.\n",
       report.unreferenced_bytes(), format_byte_count(report.unreferenced_bytes()));
+  if (const auto shards = list_missing_shards(cluster.get_map());
+      !shards.empty() && !options.abandons_missing_shards) {
+    fmt::print("Those of the missing shards {} stay without --abandon-missing-shards.\n",
+               fmt::join(shards, ","));
+  }
   if (!report.unreachable_depots().empty()) {
     fmt::print("That omits the depots that do not answer: {}.\n",
                fmt::join(report.unreachable_depots(), ", "));
@@ -277,7 +292,7 @@ Status resume_reclamation(const ResumeOptions& options) {
   }
   const pb::MetadataHealth health = TRY(mount::ControlClient::probe_metadata(options.mount_path));
   if (options.is_dry_run || options.abandons_missing_shards || !health.rolled_back_shards().empty())
-    TRY(print_unreferenced_bytes(client));
+    TRY(print_unreferenced_bytes(client, *cluster, options));
   if (options.is_dry_run) return {};
   std::set<ShardId> missing_shards;
   if (options.abandons_missing_shards)

@@ -1,5 +1,6 @@
 #include "cli/outage_preview.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <deque>
@@ -17,9 +18,13 @@ constexpr Duration kPreviewTimeout = 20s;
 
 /// Metadata nodes have a room label but no host label.
 std::vector<ShardId> list_unavailable_shards(const pb::ClusterMap& map, const std::string& room) {
+  std::set<std::string> rooms{room};
+  for (const pb::MaintenanceWindow& window : map.maintenance_windows())
+    rooms.insert(window.scope().room());
+  rooms.erase("");
   std::set<NodeId> running_nodes;
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
-    if (!node.is_down() && (room.empty() || node.room() != room)) running_nodes.insert(node.id());
+    if (!node.is_down() && !rooms.contains(node.room())) running_nodes.insert(node.id());
   }
   std::vector<ShardId> shards;
   for (const pb::ShardInfo& shard : map.shards()) {
@@ -36,6 +41,21 @@ std::string join_or_none(const std::vector<Value>& values) {
 }
 
 }  // namespace
+
+bool fits_topology(const pb::Policy& policy, pb::ClusterMap map) {
+  for (pb::DepotInfo& depot : *map.mutable_depots()) {
+    if (depot.state() != pb::DEPOT_STATE_REPLACED) depot.set_state(pb::DEPOT_STATE_UP);
+  }
+  const Status status = check_placeable(policy, ClusterView(std::move(map)));
+  return status || status.error().code == ErrorCode::kNoSpace;
+}
+
+CLI::Option* add_label_option(CLI::App& command, const std::string& name, std::string& label,
+                              const std::string& help) {
+  return command.add_option(name, label, help)->transform([](const std::string& text) {
+    return absl::AsciiStrToLower(text);
+  });
+}
 
 std::string describe_scope(const pb::MaintenanceScope& scope) {
   return fmt::format("{} '{}'", scope.room().empty() ? "host" : "room",
@@ -98,7 +118,7 @@ Result<OutagePreview> preview_outage(mount::ControlClient& client, const Cluster
   preview.unavailable_shards = list_unavailable_shards(map, scope.room());
   const ClusterView remaining_cluster(std::move(map));
   for (const pb::Policy& policy : cluster.get_map().policies()) {
-    if (check_placeable(policy, cluster) && !check_placeable(policy, remaining_cluster))
+    if (fits_topology(policy, cluster.get_map()) && !check_placeable(policy, remaining_cluster))
       preview.unwritable_policies.push_back(policy.name());
     const auto& unreadable_bytes = preview.segments.unreadable_bytes();
     if (unreadable_bytes.contains(policy.id()))

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/command.h"
 #include "cli/output.h"
 #include "mount/control/control_client.h"
 #include "proto/maintenance.pb.h"
@@ -10,6 +11,13 @@
 namespace exnode::cli {
 
 /// Returns text such as "room 'b'".
+/// Returns false if the policy could not be placed even with every depot in service.
+bool fits_topology(const pb::Policy& policy, pb::ClusterMap map);
+
+/// Adds an option for a host's or room's label, whose case is ignored as in a configuration file.
+CLI::Option* add_label_option(CLI::App& command, const std::string& name, std::string& label,
+                              const std::string& help);
+
 std::string describe_scope(const pb::MaintenanceScope& scope);
 
 /// Fails with kNotFound if `scope` has no depot.

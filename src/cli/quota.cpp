@@ -6,6 +6,7 @@
 #include "cli/quota_subjects.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/operations/project.h"
 
 namespace exnode::cli {
 namespace {
@@ -93,7 +94,10 @@ Status update_quota(const QuotaOptions& options,
   pb::Quota quota = existing.empty() ? pb::Quota() : existing.front();
   quota.set_subject(subject);
   if (options.tier) {
-    const std::string tier = TRY(resolve_tier(*TRY(client.fetch_cluster()), *options.tier));
+    const auto cluster = TRY(client.fetch_cluster());
+    // A leader of an earlier release would store the limit, and not enforce it.
+    TRY(op::check_tier_quota_format(*cluster));
+    const std::string tier = TRY(resolve_tier(*cluster, *options.tier));
     auto& tiers = *quota.mutable_limits()->mutable_tiers();
     tiers.erase(std::remove_if(tiers.begin(), tiers.end(),
                                [&](const pb::TierLimit& limit) { return limit.tier() == tier; }),

@@ -7,6 +7,7 @@
 
 #include <charconv>
 
+#include "cli/mount_access.h"
 #include "common/text.h"
 #include "protocol/operations/snapshots.h"
 
@@ -63,7 +64,10 @@ Result<pb::ListProjectsReply> fetch_projects(mount::ControlClient& client,
                                              const ClusterView& cluster) {
   if (cluster.get_map().format_version() < op::kProjectFormatVersion)
     return pb::ListProjectsReply();
-  return client.call(op::kListProjects, kRootShard, pb::Empty());
+  auto reply = client.call(op::kListProjects, kRootShard, pb::Empty());
+  if (reply || !is_unknown_to_mount(reply.error())) return reply;
+  fmt::print(stderr, "Projects are omitted, because this mount's release does not know them.\n");
+  return pb::ListProjectsReply();
 }
 
 Result<std::optional<QuotaSubject>> resolve_subject(mount::ControlClient& client,

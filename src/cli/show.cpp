@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "exnode/intact_range.h"
 #include "exnode/policy.h"
 #include "exnode/segment_health.h"
 #include "protocol/operations/layout.h"
@@ -32,11 +33,18 @@ struct Exnode {
   std::shared_ptr<const ClusterView> cluster;
   absl::btree_map<SegmentId, SegmentHealth> health;
 
-  bool has_segment(bool SegmentHealth::* flag, bool value = true) const {
-    return std::ranges::any_of(health,
-                               [&](const auto& entry) { return entry.second.*flag == value; });
+  bool has_segment(bool SegmentHealth::* flag) const {
+    return std::ranges::any_of(health, [&](const auto& entry) { return entry.second.*flag; });
   }
-  bool is_readable() const { return !has_segment(&SegmentHealth::is_readable, false); }
+  bool is_readable(const pb::Extent& extent) const {
+    const SegmentHealth& segment_health = health.at(extent.segment());
+    return segment_health.is_readable ||
+           is_range_intact(segments.at(extent.segment()), extent.segment_offset(), extent.length(),
+                           get_absent_mask(segment_health));
+  }
+  bool is_readable() const {
+    return std::ranges::all_of(extents, [&](const auto& extent) { return is_readable(extent); });
+  }
   bool is_compliant() const { return is_migrated() && !has_segment(&SegmentHealth::is_misplaced); }
   bool is_migrated() const {
     return std::ranges::all_of(
@@ -238,7 +246,7 @@ void print_document(const Exnode& exnode) {
 }
 
 char get_symbol(const Exnode& exnode, const pb::Segment& segment) {
-  if (!exnode.health.at(segment.id()).is_readable) return 'X';
+  if (!exnode.health.at(segment.id()).is_readable && !exnode.is_readable()) return 'X';
   if (segment.policy() != exnode.inode.policy()) return '!';
   return segment.is_staged() ? 's' : '#';
 }

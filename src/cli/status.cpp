@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/depot_health.h"
 #include "cli/metadata_health.h"
+#include "cli/outage_preview.h"
 #include "cli/output.h"
 #include "cli/rule_report.h"
 #include "common/text.h"
@@ -16,6 +17,7 @@
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/policy.h"
+#include "exnode/rules.h"
 #include "exnode/segment_health.h"
 #include "exnode/wait_profile.h"
 #include "mount/control/control_client.h"
@@ -419,15 +421,6 @@ void check_depots(ClusterStatus& status) {
   }
 }
 
-/// Returns false if the policy could not be placed even with every depot in service.
-bool fits_topology(const pb::Policy& policy, pb::ClusterMap map) {
-  for (pb::DepotInfo& depot : *map.mutable_depots()) {
-    if (depot.state() != pb::DEPOT_STATE_REPLACED) depot.set_state(pb::DEPOT_STATE_UP);
-  }
-  const Status status = check_placeable(policy, ClusterView(std::move(map)));
-  return status || status.error().code == ErrorCode::kNoSpace;
-}
-
 struct UsedPolicies {
   std::set<PolicyId> ids;   ///< Of at least one inode.
   bool is_complete = true;  ///< Every shard has answered.
@@ -445,11 +438,6 @@ UsedPolicies fetch_used_policies(mount::ControlClient& client, const ClusterStat
     for (const pb::PolicyUsage& part : usage->policies()) used.ids.insert(part.policy());
   }
   return used;
-}
-
-bool is_rule_target(const pb::RuleSet& rules, PolicyId policy) {
-  return std::ranges::count(rules.rules(), policy, &pb::Rule::policy) != 0 ||
-         std::ranges::count(rules.watermarks(), policy, &pb::Watermark::policy) != 0;
 }
 
 void check_policies(mount::ControlClient& client, ClusterStatus& status) {

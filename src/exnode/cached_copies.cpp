@@ -1,6 +1,7 @@
 #include "exnode/cached_copies.h"
 
 #include "common/units.h"
+#include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/policy.h"
 #include "exnode/repair_space.h"
@@ -40,15 +41,17 @@ bool is_on_cache_tier(PolicyId policy, const ClusterView& cluster) {
 }
 
 CacheSpace::CacheSpace(const ClusterView& cluster) {
-  // Copies go before a rebuild would lack space.
-  const double headroom = get_deferrable_rebuild_limits(cluster, kCacheTier).headroom_fraction;
+  // Copies go before a rebuild would lack space. Depots that are only down need none.
+  const double headroom = get_outage_fraction(cluster, kCacheTier, pb::DEPOT_STATE_LOST);
   max_fill = std::max(kDefaultMaxFill - headroom, kMinMaxFill);
   const pb::RuleSet& rules = cluster.get_map().rule_set();
   if (rules.max_fill() > 0) max_fill = std::min(max_fill, rules.max_fill());
   for (const pb::Watermark& watermark : rules.watermarks()) {
     if (watermark.tier() == kCacheTier) max_fill = std::min(max_fill, watermark.high());
   }
-  const TierSpace space = get_tier_space(cluster, kCacheTier);
+  // A copy fits on any depot, and each depot has these limits too.
+  const TierCapacity capacity = get_tier_capacity(cluster, kCacheTier);
+  const TierSpace space{capacity.used_bytes, capacity.used_bytes + capacity.unused_bytes};
   used_bytes = space.used_bytes;
   compaction_limit = space.scale_total(kCompactionFraction * max_fill);
   admission_limit = space.scale_total(kAdmissionFraction * max_fill);
@@ -68,7 +71,12 @@ Status CacheSpace::check_admission() const {
     return make_error(ErrorCode::kPolicyUnsatisfiable, "tier '{}' has no depot for cached copies",
                       kCacheTier);
   }
-  if (used_bytes < admission_limit) return {};
+  if (admissible_bytes > 0) return {};
+  if (used_bytes < admission_limit) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no running depot of tier '{}' is below {:.0f}%, the limit for cached copies",
+                      kCacheTier, 100 * kAdmissionFraction * max_fill);
+  }
   return make_error(ErrorCode::kNoSpace,
                     "tier '{}' holds {}, and takes cached copies only below {}", kCacheTier,
                     format_byte_count(used_bytes), format_byte_count(admission_limit));

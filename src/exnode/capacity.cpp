@@ -6,6 +6,7 @@
 
 #include "exnode/placement.h"
 #include "exnode/policy.h"
+#include "exnode/rules.h"
 
 namespace exnode {
 namespace {
@@ -125,6 +126,30 @@ uint64_t get_placeable_bytes(const pb::Policy& policy, const ClusterView& cluste
     if (can_place(length + step)) length += step;
   }
   return length * policy.data_count();
+}
+
+PlaceableSpace get_placeable_space(const ClusterView& cluster, std::string_view tier) {
+  const pb::RuleSet& rules = cluster.get_map().rule_set();
+  std::optional<PlaceableSpace> space;
+  for (const pb::Policy& policy : cluster.get_map().policies()) {
+    // Policies cannot be deleted, so the others may have no file.
+    if (policy.tier() != tier || (space && !is_rule_target(rules, policy.id()))) continue;
+    if (const Status status = check_placeable(policy, cluster);
+        !status && status.error().code != ErrorCode::kNoSpace)
+      continue;
+    const auto get_raw_bytes = [&](std::optional<SpaceClass> space_class) {
+      return get_placeable_bytes(policy, cluster, space_class) / policy.data_count() *
+             get_fragment_count(policy);
+    };
+    if (const uint64_t free_bytes = get_raw_bytes(std::nullopt);
+        !space || free_bytes < space->free_bytes)
+      space = {.free_bytes = free_bytes, .available_bytes = get_raw_bytes(SpaceClass::kUser)};
+  }
+  if (!space) return {};
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (depot.tier() == tier && accepts_fragments(depot)) space->used_bytes += depot.used_bytes();
+  }
+  return *space;
 }
 
 uint64_t get_logical_bytes(const pb::Policy& policy, uint64_t raw_bytes) {

@@ -111,10 +111,22 @@ DirectoryMask match_directory(const pb::RuleSet& rules, const std::string& path)
   return mask;
 }
 
+bool is_rule_target(const pb::RuleSet& rules, PolicyId policy) {
+  return std::ranges::count(rules.rules(), policy, &pb::Rule::policy) != 0 ||
+         std::ranges::count(rules.watermarks(), policy, &pb::Watermark::policy) != 0;
+}
+
 TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier) {
   const TierCapacity capacity = get_tier_capacity(cluster, tier);
+  auto unused_bytes = static_cast<double>(capacity.unused_bytes);
+  if (const PlaceableSpace placeable = get_placeable_space(cluster, tier);
+      placeable.used_bytes > 0) {
+    const double scale =
+        static_cast<double>(capacity.used_bytes) / static_cast<double>(placeable.used_bytes);
+    unused_bytes = std::min(unused_bytes, scale * static_cast<double>(placeable.free_bytes));
+  }
   return {.used_bytes = capacity.used_bytes,
-          .total_bytes = capacity.used_bytes + capacity.unused_bytes};
+          .total_bytes = capacity.used_bytes + static_cast<uint64_t>(unused_bytes)};
 }
 
 EvictionPlan plan_eviction(std::span<const pb::TierHistogram> histograms, size_t own_index,

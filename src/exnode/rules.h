@@ -57,7 +57,10 @@ struct TierSpace {
   }
 };
 
-/// Sums the depots of `tier` that are not lost, without the free space of draining ones.
+bool is_rule_target(const pb::RuleSet& rules, PolicyId policy);
+
+/// Sums the depots of `tier` that are not lost, without the free space of draining ones. If the
+/// tier's PlaceableSpace is fuller than that, `total_bytes` is reduced to give the same fill.
 TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier);
 
 /// One shard's part in taking a tier down to its low watermark, coldest files first.

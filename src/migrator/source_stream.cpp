@@ -1,6 +1,7 @@
 #include "migrator/source_stream.h"
 
 #include "common/background_thread.h"
+#include "exnode/intact_range.h"
 
 namespace exnode::migrator {
 namespace {
@@ -38,6 +39,14 @@ void add_piece(const ReadBatch::Piece& piece, const Result<BufferList>& bytes, u
   } else {
     chunk.unreadable_ranges.emplace_back(piece.range_index, bytes.error());
   }
+}
+
+uint64_t get_unavailable_mask(client::DepotPool& depots, const pb::Segment& segment) {
+  uint64_t mask = segment.damaged_fragments();
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    if (depots.is_unresponsive(segment.fragments(index).depot())) mask |= uint64_t{1} << index;
+  }
+  return mask;
 }
 
 }  // namespace
@@ -112,13 +121,23 @@ Result<SourceStream::Chunk> SourceStream::read_chunk() {
     const Result<BufferList>& result = results[piece.read_index];
     const ReadBatch::Read& read = batch.reads[piece.read_index];
     Source& source = sources_.at(read.segment);
+    const uint64_t offset = read.offset + piece.read_offset;
+    if (!result && source.outage && !source.has_failed_intact_read &&
+        is_range_intact(*source.segment, offset, piece.length,
+                        get_unavailable_mask(depots_, *source.segment))) {
+      const auto bytes =
+          client::SegmentRead(depots_, source.segment, offset, piece.length, claim_.priority)
+              .wait_for_bytes({claim_.priority, kReadRetryTimeout, claim_.stop_token});
+      source.has_failed_intact_read = !bytes;
+      add_piece(piece, bytes, 0, chunk);
+      continue;
+    }
     if (result || source.outage || piece.length == read.length) {
       add_piece(piece, result, piece.read_offset, chunk);
       continue;
     }
     // The merged read may have failed because of another file's bytes.
-    client::SegmentRead request(depots_, source.segment, read.offset + piece.read_offset,
-                                piece.length, claim_.priority);
+    client::SegmentRead request(depots_, source.segment, offset, piece.length, claim_.priority);
     add_piece(piece, wait_for_read(request, source), 0, chunk);
   }
   return chunk;

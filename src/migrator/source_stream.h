@@ -42,6 +42,8 @@ class SourceStream {
   struct Source {
     std::shared_ptr<const pb::Segment> segment;
     std::optional<Error> outage;  ///< Set after a timeout, so that the order waits only once.
+    /// A range that needs no unavailable fragment has failed too, so no other is tried.
+    bool has_failed_intact_read = false;
   };
 
   void send_requests();

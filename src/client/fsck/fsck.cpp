@@ -9,7 +9,7 @@
 
 #include "client/fsck/namespace_check.h"
 #include "exnode/extent_map.h"
-#include "exnode/segment_health.h"
+#include "exnode/intact_range.h"
 #include "protocol/depot_protocol.h"
 #include "protocol/operations/layout.h"
 
@@ -60,16 +60,37 @@ class DepotComparison {
     return std::move(findings_);
   }
 
+  /// For a shard that the cluster map has lost, and that therefore references nothing.
+  DepotFindings sum_allocations() && {
+    pb::ListAllocationsRequest request = make_listing_request();
+    request.set_start_allocation(make_id(shard_, 0));
+    for (bool has_more = true; has_more;) {
+      const auto listing = channel_.call(kDepotListAllocations, request, kDepotTimeout);
+      if (!listing) return {.depot_error = listing.error()};
+      for (const pb::AllocationState& stored : listing->allocations()) {
+        request.set_start_allocation(stored.allocation() + 1);
+        findings_.unreferenced_bytes += stored.length();
+      }
+      has_more = listing->has_more();
+    }
+    return std::move(findings_);
+  }
+
  private:
+  pb::ListAllocationsRequest make_listing_request() const {
+    pb::ListAllocationsRequest request;
+    request.set_depot(depot_);
+    request.set_shard(shard_);
+    request.set_limit(kListingPageSize);
+    return request;
+  }
+
   Status compare_range(AllocationId start, const pb::ListExpectedAllocationsReply& page) {
     std::map<AllocationId, uint64_t> unsatisfied;
     for (const auto& expected : page.allocations()) {
       unsatisfied.emplace(expected.allocation(), expected.length());
     }
-    pb::ListAllocationsRequest request;
-    request.set_depot(depot_);
-    request.set_shard(shard_);
-    request.set_limit(kListingPageSize);
+    pb::ListAllocationsRequest request = make_listing_request();
     while (start < page.end()) {
       request.set_start_allocation(start);
       const auto listing = channel_.call(kDepotListAllocations, request, kDepotTimeout);
@@ -113,6 +134,9 @@ class DepotComparison {
     request.set_depot(depot_);
     for (const auto& [allocation, length] : lengths) request.add_allocations(allocation);
     const auto statuses = TRY(meta_.call(op::kCheckAllocations, shard_, request, options_));
+    // These are held for the backup, or newer than the shard's page.
+    for (const pb::ExpectedAllocation& kept : statuses.confirmed())
+      findings_.unreferenced_bytes -= lengths.at(kept.allocation());
     findings_.unknown_count += statuses.unknown_size();
     findings_.orphan_count += statuses.released_size();
     for (const AllocationId allocation : statuses.released()) {
@@ -130,6 +154,9 @@ class DepotComparison {
   ShardId shard_;
   DepotFindings findings_;
 };
+
+/// Each with the `absent_mask` of its ListSegmentFilesRequest.
+using SegmentMasks = std::vector<std::pair<SegmentId, uint64_t>>;
 
 /// Checks one shard at a time: first its depots, then its segments. A suspect counts as missing
 /// only if a live segment still names it in the second pass.
@@ -162,6 +189,7 @@ class Checker {
       TRY(check_depots(shard, /*is_retry=*/false));
       TRY(check_segments(shard));
     }
+    check_missing_shards();
     TRY(list_damaged_files());
     const NamespaceReport names = TRY(check_namespace(meta_, call_options_));
     report_.set_namespace_errors(names.error_count);
@@ -197,6 +225,17 @@ class Checker {
     }
     while (!comparisons.empty()) TRY(finish_oldest());
     return {};
+  }
+
+  void check_missing_shards() {
+    for (auto& [depot, channel] : channels_) {
+      if (unreachable_depots_.contains(depot)) continue;
+      for (const ShardId shard : cluster_->find_depot(depot)->health().missing_shards()) {
+        if (shard < cluster_->get_shard_count()) continue;
+        add_findings(
+            depot, DepotComparison(meta_, call_options_, channel, depot, shard).sum_allocations());
+      }
+    }
   }
 
   void add_findings(DepotId depot, const DepotFindings& findings) {
@@ -271,8 +310,10 @@ class Checker {
     const bool is_lost = !health.is_readable;
     report_.set_degraded_segments(report_.degraded_segments() + 1);
     report_.set_lost_segments(report_.lost_segments() + (is_lost ? 1 : 0));
-    auto& listed = is_lost ? lost_segments_ : readable_degraded_segments_;
-    if (listed.size() < kMaxUnreadableFiles) listed.push_back(segment.id());
+    if (is_lost && lost_segments_.size() < kMaxUnreadableFiles)
+      lost_segments_.emplace_back(segment.id(), get_absent_mask(health));
+    if (degraded_segments_.size() < kMaxUnreadableFiles)
+      degraded_segments_.emplace_back(segment.id(), 0);
   }
 
   Status list_damaged_files() {
@@ -282,7 +323,7 @@ class Checker {
       report_.add_problems(
           "not all unreadable files are listed; restore or delete these, and run fsck again");
     }
-    TRY(add_damaged_files(readable_degraded_segments_, false));
+    TRY(add_damaged_files(degraded_segments_, false));
     if (report_.damaged_files().empty()) return {};
     std::vector<InodeId> inodes;
     for (const auto& file : report_.damaged_files()) inodes.push_back(file.inode());
@@ -293,11 +334,12 @@ class Checker {
     return {};
   }
 
-  Status add_damaged_files(const std::vector<SegmentId>& segments, bool is_unreadable) {
+  Status add_damaged_files(const SegmentMasks& segments, bool is_unreadable) {
     const size_t limit = is_unreadable ? kMaxUnreadableFiles : kMaxDegradedFiles;
-    for (const SegmentId segment : segments) {
+    for (const auto& [segment, absent_mask] : segments) {
       pb::ListSegmentFilesRequest request;
       request.set_segment(segment);
+      request.set_absent_mask(absent_mask);
       do {
         const auto page =
             TRY(meta_.call(op::kListSegmentFiles, get_shard(segment), request, call_options_));
@@ -320,8 +362,8 @@ class Checker {
   std::map<DepotId, rpc::Channel> channels_;
   absl::flat_hash_set<DepotId> unreachable_depots_;
   absl::flat_hash_set<AllocationId> suspects_;  ///< Of the current shard.
-  std::vector<SegmentId> lost_segments_;
-  std::vector<SegmentId> readable_degraded_segments_;
+  SegmentMasks lost_segments_;
+  SegmentMasks degraded_segments_;
   absl::flat_hash_set<InodeId> listed_inodes_;
   uint64_t unknown_count_ = 0;
   bool is_incomplete_ = false;

@@ -90,6 +90,8 @@ Result<pb::BackupStatus> get_backup_status(QueryContext& context, const pb::Empt
   *status.mutable_state() = load_backup_state(context.store);
   for (const auto& [depot, byte_count] : list_held_bytes(context.store))
     status.set_held_bytes(status.held_bytes() + byte_count);
+  for (const auto& [tier, byte_count] : sum_held_bytes(context.store, context.cluster))
+    (*status.mutable_held_bytes_by_tier())[tier] = byte_count;
   status.set_unarchived_bytes(get_unarchived_bytes(context.store, status.state()));
   status.set_time_ns(context.time_ns);
   pb::BackupState& state = *status.mutable_state();

@@ -54,7 +54,9 @@ void BackupService::tick() {
   if (restore_point_time_ns_ != state.restore_point_time_ns()) progress_time_ = now;
   restore_point_time_ns_ = state.restore_point_time_ns();
   const Duration age = op::get_backup_age(state, context_.get_wall_time_ns());
-  const HeldBytes held_bytes = state.has_settings() ? count_held_bytes() : HeldBytes();
+  const HeldBytes held_bytes =
+      state.has_settings() ? sum_held_bytes(*context_.get_snapshot(), *context_.get_cluster())
+                           : HeldBytes();
   uint64_t total_held_bytes = 0;
   for (const auto& [tier, byte_count] : held_bytes) total_held_bytes += byte_count;
   age_gauge_.Set(get_seconds(age));
@@ -99,16 +101,6 @@ void BackupService::attach_archiver(const Caller& /*caller*/, pb::AttachArchiver
                       "them with `exnode meta resume-reclamation --accept-data-loss`"));
 }
 
-BackupService::HeldBytes BackupService::count_held_bytes() const {
-  const auto cluster = context_.get_cluster();
-  HeldBytes held_bytes;
-  for (const auto& [id, byte_count] : list_held_bytes(*context_.get_snapshot())) {
-    if (const pb::DepotInfo* depot = cluster->find_depot(id))
-      held_bytes[depot->tier()] += byte_count;
-  }
-  return held_bytes;
-}
-
 std::optional<std::string> BackupService::find_expiry_cause(const pb::BackupState& state,
                                                             Duration age,
                                                             const HeldBytes& held_bytes) const {
@@ -126,8 +118,12 @@ std::optional<std::string> BackupService::find_expiry_cause(const pb::BackupStat
     const TierCapacity capacity = get_tier_capacity(*cluster, tier);
     const uint64_t remaining_bytes =
         capacity.available_bytes + (capacity.unused_bytes - capacity.free_bytes);
-    if (remaining_bytes < capacity.capacity_bytes / 4 &&
-        byte_count > remaining_bytes / cluster->get_shard_count()) {
+    const PlaceableSpace placeable = get_placeable_space(*cluster, tier);
+    const auto lacks_space = [&](uint64_t left_bytes, uint64_t total_bytes) {
+      return left_bytes < total_bytes / 4 && byte_count > left_bytes / cluster->get_shard_count();
+    };
+    if (lacks_space(remaining_bytes, capacity.capacity_bytes) ||
+        lacks_space(placeable.available_bytes, placeable.used_bytes + placeable.free_bytes)) {
       return fmt::format("tier '{}' needed the space that was held for the stopped archiver", tier);
     }
   }
@@ -163,8 +159,7 @@ void BackupService::continue_loss_scan() {
   command.set_has_loss(loss_scan_->has_found_loss());
   loss_scan_.reset();
   const pb::BackupState state = load_backup_state(*snapshot);
-  const uint64_t cut_number =
-      find_change_log_head(*snapshot).value_or(pb::ChangeLogHead()).cut_number();
+  const uint64_t cut_number = get_cut_number(*snapshot);
   // Only depots that return withdraw the mark, and not the release of what they have lost.
   if (state.hold_start_index() == 0 || (command.has_loss() == has_loss_mark(state) &&
                                         (!command.has_loss() || marked_cut_number_ == cut_number)))

@@ -22,7 +22,6 @@ class BackupService : public LeaderService {
  private:
   using HeldBytes = std::map<std::string, uint64_t>;  ///< By tier.
 
-  HeldBytes count_held_bytes() const;
   /// Returns why the hold must end, if it must. `age` is that of the restore point.
   std::optional<std::string> find_expiry_cause(const pb::BackupState& state, Duration age,
                                                const HeldBytes& held_bytes) const;

@@ -84,7 +84,10 @@ Result<pb::ChangeCursor> start_backup(CommandContext& context,
   if (state.has_settings()) TRY(check_archiver(state.settings(), request));
   compare_archives(context, state, request);
   if (!state.has_settings() || !request.has_archived_position()) {
-    state.set_attach_time_ns(context.time_ns);
+    // An archiver that keeps failing its first copy attaches in every round.
+    if (!state.has_settings() || state.restore_point_time_ns() != 0 ||
+        context.format_version < op::kBackupMarkFormatVersion)
+      state.set_attach_time_ns(context.time_ns);
     state.clear_restore_point_time_ns();
   }
   *state.mutable_settings() = request.settings();

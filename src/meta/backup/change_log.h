@@ -22,6 +22,11 @@ inline bool is_same_cursor(const pb::ChangeCursor& left, const pb::ChangeCursor&
 /// Appends the writes since Overlay::begin_command() to the log, if the shard has one.
 void log_command_changes(Overlay& store, uint64_t command_index, int64_t time_ns);
 
+/// Returns 0 unless the shard logs its changes.
+inline uint64_t get_cut_number(const Reader& store) {
+  return find_change_log_head(store).value_or(pb::ChangeLogHead()).cut_number();
+}
+
 /// Raises the shard's cut number to `cut_number`, and returns the higher of the two. Restore point
 /// N is the state of each shard before the command that raised its number to N or above. A message
 /// that carries its sender's number to this function is therefore never received before a cut and

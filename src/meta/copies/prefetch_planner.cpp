@@ -131,10 +131,8 @@ void PrefetchPlanner::continue_pass(const Reader& store, InodeId inode, File& fi
   Pass& pass = *file.pass;
   const uint64_t begin = std::exchange(pass.offset, kEndOfOffsets);
   const uint64_t initial_bytes = pass.ordered_bytes;
-  // A copy on a depot that is down may return.
-  const auto is_live = [&](SegmentId segment) {
-    const auto record = find_segment(store, segment);
-    return record && record->live_bytes() != 0 && record->damaged_fragments() == 0;
+  const auto is_served = [&, cluster = context_.get_cluster()](SegmentId segment) {
+    return find_serving_depot(store, *cluster, segment) != nullptr;
   };
   bool has_visited_extent = false;
   const auto visit_extent = [&](const Extent& extent, bool is_copy) {
@@ -153,7 +151,7 @@ void PrefetchPlanner::continue_pass(const Reader& store, InodeId inode, File& fi
     if (length < extent.length) pass.offset = extent.offset + length;
     return length == extent.length;
   };
-  if (request_index != 0) scan_extents_with_copies(store, inode, begin, is_live, visit_extent);
+  if (request_index != 0) scan_extents_with_copies(store, inode, begin, is_served, visit_extent);
   if (pass.ordered_bytes > initial_bytes) {
     order.plan.contents.inodes.push_back(inode);
     ++file.active_order_count;
@@ -190,6 +188,8 @@ void PrefetchPlanner::finish_pass(const Reader& store, InodeId inode, File& file
     const bool is_written = !record || record->data_version() != previous->data_version;
     if (!is_written || !pass.failure.empty()) {
       if (pass.ordered_bytes < previous->ordered_bytes) return;
+      // The first pass after a failure may have completed the copy, which the next one finds out.
+      if (pass.failure.empty() && !previous->failure.empty()) return;
       if (++file.futile_pass_count <= kMaxFutilePassCount) {
         file.retry_time =
             context_.get_time() +

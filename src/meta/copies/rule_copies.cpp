@@ -3,6 +3,8 @@
 #include "exnode/file_ages.h"
 #include "exnode/placement.h"
 #include "meta/copies/cached_files.h"
+#include "meta/layout/copy_table.h"
+#include "meta/layout/segment_table.h"
 
 namespace exnode::meta {
 namespace {
@@ -12,6 +14,18 @@ constexpr int kMaxPendingCommandCount = 16;
 /// other rules, their last report may be as old as kMaxReportAge.
 constexpr Duration kReadReportDelay = 3s;
 constexpr Duration kMaxReportAge = 25h;
+
+/// A copy on a depot that is down counts, as it may return.
+bool has_complete_copy(const Reader& store, InodeId inode) {
+  const auto is_live = [&](SegmentId segment) {
+    const auto record = find_segment(store, segment);
+    return record && record->live_bytes() != 0;
+  };
+  bool is_complete = true;
+  scan_extents_with_copies(store, inode, 0, is_live,
+                           [&](const Extent&, bool is_copy) { return is_complete = is_copy; });
+  return is_complete;
+}
 
 }  // namespace
 
@@ -27,7 +41,8 @@ void RuleCopies::start_pass() {
   const bool is_placeable = op::check_copy_format(*cluster) &&
                             check_placeable(get_copy_policy(), *cluster, SpaceClass::kMigration);
   admissible_bytes_ = is_placeable ? CacheSpace(*cluster).admissible_bytes : 0;
-  share_bytes_ = admissible_bytes_ / std::max(cluster->get_shard_count(), 1U);
+  share_bytes_ = admissible_bytes_ / std::max(cluster->get_shard_count(), 1U) + 1;
+  previous_awaited_files_ = std::exchange(awaited_files_, {});
   has_waiting_move_ = false;
 }
 
@@ -51,15 +66,19 @@ bool RuleCopies::update_copy(const pb::Inode& file, int64_t cache_for_ns, Policy
   const bool keeps_copy = is_leaving_tier || (record && !record->has_user());
   const int64_t remaining_ns = (keeps_copy ? longest_ns : cache_for_ns) - age_ns;
   if (remaining_ns <= 0) return true;
-  if (!record) {
-    if (share_bytes_ == 0 || file.mapped_bytes() > admissible_bytes_) return true;
-    share_bytes_ -= std::min(share_bytes_, file.mapped_bytes());
-  }
+  const bool is_pending = record && get_prefetch_index(*snapshot, file.id()) != 0;
+  // A move waits for only one prefetch, since none would complete a file that is being written.
+  const bool needs_copy =
+      file.mapped_bytes() <= admissible_bytes_ &&
+      (!record || (!is_pending && !previous_awaited_files_.contains(file.id()) &&
+                   !has_complete_copy(*snapshot, file.id())));
+  const bool gets_copy = needs_copy && share_bytes_ > 0;  // Otherwise a later pass requests it.
+  if (gets_copy) share_bytes_ -= std::min(share_bytes_, file.mapped_bytes());
   // The copy outlasts the pause before the pass that may renew it.
-  if (!record || record->expiry_ns() < now_ns + remaining_ns)
+  if (gets_copy || (record && record->expiry_ns() < now_ns + remaining_ns))
     add_request(file.id(), remaining_ns + scan_interval_.count());
-  const bool must_wait = is_leaving_tier && admissible_bytes_ > 0 &&
-                         (!record || get_prefetch_index(*snapshot, file.id()) != 0);
+  const bool must_wait = is_leaving_tier && admissible_bytes_ > 0 && (needs_copy || is_pending);
+  if (must_wait && (gets_copy || is_pending)) awaited_files_.insert(file.id());
   has_waiting_move_ |= must_wait;
   return !must_wait;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "meta/leader_service.h"
 #include "protocol/operations/copies.h"
 
@@ -32,6 +34,9 @@ class RuleCopies {
   /// Both are for the pass: the tier's space for new copies, and the rest of this shard's share.
   uint64_t admissible_bytes_ = 0;
   uint64_t share_bytes_ = 0;
+  /// The files whose move waits for a prefetch in this pass, and those of the previous one.
+  absl::flat_hash_set<InodeId> awaited_files_;
+  absl::flat_hash_set<InodeId> previous_awaited_files_;
   pb::PrefetchRequest request_;
   int pending_command_count_ = 0;
   bool has_waiting_move_ = false;

@@ -1,7 +1,7 @@
 #include "meta/layout/fsck_queries.h"
 
 #include "exnode/cached_copies.h"
-#include "exnode/segment_geometry.h"
+#include "exnode/intact_range.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_table.h"
@@ -102,7 +102,11 @@ Result<pb::ListSegmentFilesReply> list_segment_files(QueryContext& context,
       break;
     }
     scan_extents(context.store, inode, 0, kEndOfOffsets, [&](const Extent& extent) {
-      if (extent.segment != request.segment() && ++visited_count < kMaxVisitedExtents) return true;
+      const bool is_match =
+          extent.segment == request.segment() &&
+          (request.absent_mask() == 0 || !is_range_intact(record->segment(), extent.segment_offset,
+                                                          extent.length, request.absent_mask()));
+      if (!is_match && ++visited_count < kMaxVisitedExtents) return true;
       reply.add_inodes(inode);
       return false;
     });

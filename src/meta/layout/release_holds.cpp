@@ -40,4 +40,13 @@ std::map<DepotId, uint64_t> list_held_bytes(const Reader& store) {
   return byte_counts;
 }
 
+std::map<std::string, uint64_t> sum_held_bytes(const Reader& store, const ClusterView& cluster) {
+  std::map<std::string, uint64_t> byte_counts;
+  for (const auto& [id, byte_count] : list_held_bytes(store)) {
+    if (const pb::DepotInfo* depot = cluster.find_depot(id))
+      byte_counts[depot->tier()] += byte_count;
+  }
+  return byte_counts;
+}
+
 }  // namespace exnode::meta

@@ -21,5 +21,7 @@ bool is_release_held(const Reader& store, uint64_t command_index);
 
 /// Returns the raw bytes of held allocations on each depot that has any.
 std::map<DepotId, uint64_t> list_held_bytes(const Reader& store);
+/// Returns those of each tier that has any.
+std::map<std::string, uint64_t> sum_held_bytes(const Reader& store, const ClusterView& cluster);
 
 }  // namespace exnode::meta

@@ -47,11 +47,7 @@ Result<pb::Empty> set_quota(CommandContext& context, const pb::Quota& quota) {
 
 Status check_tier_limits(const ClusterView& cluster, const pb::Quota& quota) {
   const auto& limits = quota.limits().tiers();
-  if (!limits.empty() && cluster.get_map().format_version() < op::kProjectFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "a tier's quota needs format version {}; upgrade every metadata node",
-                      op::kProjectFormatVersion);
-  }
+  if (!limits.empty()) TRY(op::check_tier_quota_format(cluster));
   for (const pb::TierLimit& limit : limits) {
     if (std::ranges::count(cluster.get_map().policies(), limit.tier(), &pb::Policy::tier) == 0 ||
         std::ranges::count(limits, limit.tier(), &pb::TierLimit::tier) > 1) {

@@ -2,6 +2,7 @@
 
 #include "exnode/cached_copies.h"
 #include "exnode/policy.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/rules.h"
 
 namespace exnode::meta {
@@ -34,14 +35,17 @@ void EvictionPlanner::sum_foreign_bytes(const pb::RuleSet& rules) {
 void EvictionPlanner::reset_state(const pb::RuleSet& rules) {
   is_evicting_.assign(rules.watermarks_size(), false);
   evictions_.assign(rules.watermarks_size(), {});
+  checked_cluster_.reset();
 }
 
-bool EvictionPlanner::check_watermarks(const pb::RuleSet& rules, const ClusterView& cluster) {
+bool EvictionPlanner::check_watermarks(const pb::RuleSet& rules,
+                                       const std::shared_ptr<const ClusterView>& cluster) {
+  if (std::exchange(checked_cluster_, cluster) == cluster) return false;
   bool has_started = false;
   for (int index = 0; index < rules.watermarks_size(); ++index) {
     const pb::Watermark& watermark = rules.watermarks(index);
     if (is_evicting_[index]) continue;
-    if (!get_tier_space(cluster, watermark.tier()).has_reached(watermark.high())) continue;
+    if (!get_tier_space(*cluster, watermark.tier()).has_reached(watermark.high())) continue;
     is_evicting_[index] = has_started = true;
     evictions_[index] = {.start_time_ns = context_.get_wall_time_ns(),
                          .window_start_time = context_.get_time()};
@@ -56,20 +60,37 @@ void EvictionPlanner::plan_evictions(
   pending_call_count_ =
       std::max(context_.get_cluster()->get_shard_count(), context_.get_shard_id() + 1);
   statuses_.assign(pending_call_count_, {});
-  for (ShardId shard = 0; shard < statuses_.size(); ++shard) {
+  held_bytes_.clear();
+  const size_t shard_count = statuses_.size();
+  if (is_evicting()) pending_call_count_ += shard_count;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
     context_.call_shard(op::kGetRuleStatus, shard, {},
                         [this, &rules, shard](Result<pb::RuleStatus> status) {
                           if (status) statuses_[shard] = std::move(*status);
-                          if (--pending_call_count_ > 0) return;
-                          std::vector<EvictionPlan> plans(rules.watermarks_size());
-                          for (int index = 0; index < rules.watermarks_size(); ++index) {
-                            if (is_evicting_[index]) plans[index] = plan_watermark(rules, index);
-                          }
-                          sum_foreign_bytes(rules);
-                          statuses_.clear();
-                          std::exchange(done_, nullptr)(std::move(plans));
+                          finish_call(rules);
+                        });
+    if (!is_evicting()) continue;
+    context_.call_shard(op::kGetBackupStatus, shard, {},
+                        [this, &rules](const Result<pb::BackupStatus>& reply) {
+                          const pb::BackupStatus status = reply.value_or(pb::BackupStatus());
+                          for (const auto& [tier, byte_count] : status.held_bytes_by_tier())
+                            held_bytes_[tier] += byte_count;
+                          finish_call(rules);
                         });
   }
+}
+
+void EvictionPlanner::finish_call(const pb::RuleSet& rules) {
+  if (--pending_call_count_ > 0) return;
+  cached_bytes_ = 0;
+  for (const pb::RuleStatus& status : statuses_) cached_bytes_ += status.cached_bytes();
+  std::vector<EvictionPlan> plans(rules.watermarks_size());
+  for (int index = 0; index < rules.watermarks_size(); ++index) {
+    if (is_evicting_[index]) plans[index] = plan_watermark(rules, index);
+  }
+  sum_foreign_bytes(rules);
+  statuses_.clear();
+  std::exchange(done_, nullptr)(std::move(plans));
 }
 
 void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tier,
@@ -84,6 +105,8 @@ void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tie
     leaving_bytes =
         std::max(leaving_bytes, backlog_bytes / policy.data_count() * get_fragment_count(policy));
   }
+  // Moving more files would only add to the bytes that are held for a stopped archiver.
+  leaving_bytes += held_bytes_[tier];
   const uint64_t sample = unaccounted_bytes - std::min(unaccounted_bytes, leaving_bytes);
   eviction.overhead_bytes = std::min(eviction.overhead_bytes, sample);
   eviction.window_minimum = std::min(eviction.window_minimum, sample);
@@ -97,13 +120,11 @@ void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tie
 bool EvictionPlanner::must_evict_files(const pb::Watermark& watermark, int index) {
   Eviction& eviction = evictions_[index];
   if (eviction.is_needed || watermark.tier() != kCacheTier) return true;
-  uint64_t cached_bytes = 0;
-  for (const pb::RuleStatus& status : statuses_) cached_bytes += status.cached_bytes();
-  if (cached_bytes == 0 && !eviction.has_awaited_copies) return eviction.is_needed = true;
+  if (cached_bytes_ == 0 && !eviction.has_awaited_copies) return eviction.is_needed = true;
   eviction.has_awaited_copies = true;
   TierSpace space = get_tier_space(*context_.get_cluster(), watermark.tier());
   is_evicting_[index] = space.has_reached(watermark.high());
-  space.used_bytes -= std::min(space.used_bytes, cached_bytes);
+  space.used_bytes -= std::min(space.used_bytes, cached_bytes_);
   return eviction.is_needed = space.has_reached(watermark.high());
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "exnode/rules.h"
 #include "meta/leader_service.h"
 
@@ -12,7 +14,8 @@ class EvictionPlanner {
 
   void reset_state(const pb::RuleSet& rules);
   /// Starts evicting from each tier that has reached its high watermark. True if one just has.
-  bool check_watermarks(const pb::RuleSet& rules, const ClusterView& cluster);
+  bool check_watermarks(const pb::RuleSet& rules,
+                        const std::shared_ptr<const ClusterView>& cluster);
   /// For each watermark.
   const std::vector<bool>& get_evicting_flags() const { return is_evicting_; }
   bool is_evicting() const { return std::ranges::count(is_evicting_, true) > 0; }
@@ -24,6 +27,8 @@ class EvictionPlanner {
   /// Returns the other shards' RuleStatus.incoming_bytes at the last plan_evictions, summed. The
   /// list is empty unless all have answered.
   const std::vector<uint64_t>& get_foreign_bytes() const { return foreign_bytes_; }
+  /// Returns the space of all shards' cached copies at the last plan_evictions.
+  uint64_t get_cached_bytes() const { return cached_bytes_; }
 
  private:
   struct Eviction {
@@ -37,6 +42,8 @@ class EvictionPlanner {
   };
 
   void update_overhead(Eviction& eviction, const std::string& tier, uint64_t unaccounted_bytes);
+  /// Finishes plan_evictions if this was its last call.
+  void finish_call(const pb::RuleSet& rules);
   void sum_foreign_bytes(const pb::RuleSet& rules);
   /// Returns false while dropping cached copies may suffice, and ends the eviction once it has.
   bool must_evict_files(const pb::Watermark& watermark, int index);
@@ -47,6 +54,9 @@ class EvictionPlanner {
   std::vector<Eviction> evictions_;
   std::vector<pb::RuleStatus> statuses_;  ///< By shard; empty where the call failed.
   std::vector<uint64_t> foreign_bytes_;
+  uint64_t cached_bytes_ = 0;
+  std::map<std::string, uint64_t> held_bytes_;  ///< For the backup, by tier.
+  std::shared_ptr<const ClusterView> checked_cluster_;
   size_t pending_call_count_ = 0;
   std::move_only_function<void(std::vector<EvictionPlan>)> done_;
 };

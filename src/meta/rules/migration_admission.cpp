@@ -1,5 +1,6 @@
 #include "meta/rules/migration_admission.h"
 
+#include "exnode/cached_copies.h"
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/policy.h"
@@ -71,7 +72,9 @@ bool MigrationAdmission::reserve_space(const Destination& destination, int actio
   return false;
 }
 
-void MigrationAdmission::start_pass(std::vector<uint64_t> foreign_bytes) {
+void MigrationAdmission::start_pass(std::vector<uint64_t> foreign_bytes, uint64_t cached_bytes) {
+  cached_bytes_ = cached_bytes;
+  refresh_state();
   foreign_bytes_ = std::move(foreign_bytes);
   for (auto& [policy, destination] : destinations_) destination.has_eviction = false;
 }
@@ -107,6 +110,11 @@ MigrationAdmission::Destination& MigrationAdmission::load_destination(PolicyId i
   destination.placeable_bytes =
       destination.space_factor *
       static_cast<double>(get_placeable_bytes(policy, *cluster, SpaceClass::kMigration));
+  if (policy.tier() == kCacheTier) {
+    const uint64_t cached_bytes = std::min(cached_bytes_, destination.space.used_bytes);
+    destination.space.used_bytes -= cached_bytes;
+    destination.placeable_bytes += static_cast<double>(cached_bytes);
+  }
 
   const auto queue = find_queue(*context_.get_snapshot(), make_queue_id(QueueKind::kPolicy, id))
                          .value_or(pb::WorkQueue());

@@ -28,7 +28,8 @@ class MigrationAdmission {
   /// while several are, none does.
   bool must_wait(const std::vector<bool>& is_evicting);
   /// `foreign_bytes` is EvictionPlanner::get_foreign_bytes, fetched after the last pass ended.
-  void start_pass(std::vector<uint64_t> foreign_bytes);
+  /// `cached_bytes` count as free, since cached copies yield their space to files.
+  void start_pass(std::vector<uint64_t> foreign_bytes, uint64_t cached_bytes);
   void finish_pass();
   /// Returns an element of RuleStatus.incoming_bytes.
   uint64_t get_incoming_bytes(const std::string& tier);
@@ -75,6 +76,7 @@ class MigrationAdmission {
   std::map<std::string, double> incoming_bytes_;       ///< By tier.
   std::map<std::string, Announcement> announcements_;  ///< By tier.
   std::vector<uint64_t> foreign_bytes_;
+  uint64_t cached_bytes_ = 0;
   std::string delay_reason_;
 };
 

@@ -37,7 +37,7 @@ void RuleEngine::tick() {
   if (rules.version() != rules_.version()) return adopt_rules(rules);
   if (!has_rules(rules_)) return;
   admission_.refresh_state();
-  has_new_eviction_ |= planner_.check_watermarks(rules_, *cluster);
+  has_new_eviction_ |= planner_.check_watermarks(rules_, cluster);
   if (pass_) return continue_pass();
   if (!std::exchange(has_new_eviction_, false) && context_.get_time() < next_pass_time_) return;
   is_busy_ = true;
@@ -60,7 +60,7 @@ void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
 
 void RuleEngine::start_pass(std::vector<EvictionPlan> plans) {
   is_resumed_ = stored_cursor_ != 0;
-  admission_.start_pass(planner_.get_foreign_bytes());
+  admission_.start_pass(planner_.get_foreign_bytes(), planner_.get_cached_bytes());
   copies_.start_pass();
   checkpoint_time_ = context_.get_time();
   pass_.emplace(

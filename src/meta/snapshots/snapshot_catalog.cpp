@@ -4,9 +4,11 @@
 
 #include "common/text.h"
 #include "common/units.h"
+#include "meta/backup/change_log.h"
 #include "meta/namespace/keys.h"
 #include "meta/shard_clock.h"
 #include "meta/store/system_keys.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/snapshots.h"
 
 namespace exnode::meta {
@@ -81,6 +83,8 @@ Result<pb::SnapshotInfo> finish_snapshot(CommandContext& context,
   const auto map = context.store.load<pb::ClusterMap>(system_keys::make_cluster_map_key());
   if (!map || std::cmp_not_equal(map->shards_size(), request.shard_count()))
     return make_error(ErrorCode::kConflict, "a shard has joined the cluster meanwhile");
+  if (context.format_version >= op::kBackupMarkFormatVersion)
+    merge_cut_number(context, request.backup_cut_number());
   *catalog.add_snapshots() = snapshot;
   catalog.set_last_id(snapshot.id());
   catalog.clear_pending_id();

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
+#include "meta/backup/change_log.h"
 #include "meta/snapshots/snapshot_catalog.h"
 #include "protocol/operations/namespace_internal.h"
 #include "protocol/operations/snapshots.h"
@@ -37,8 +38,10 @@ prometheus::Counter& get_failure_counter() {
 }
 
 /// A later snapshot has an ID above `last_id`, so a late request spares it.
-pb::RetainSnapshotsRequest make_retention_request(const pb::SnapshotCatalog& catalog) {
+pb::RetainSnapshotsRequest make_retention_request(const Reader& store) {
+  const pb::SnapshotCatalog catalog = load_snapshot_catalog(store);
   pb::RetainSnapshotsRequest request;
+  request.set_backup_cut_number(get_cut_number(store));
   request.set_last_id(catalog.last_id());
   for (const pb::SnapshotInfo& snapshot : catalog.snapshots()) request.add_ids(snapshot.id());
   return request;
@@ -147,8 +150,7 @@ void SnapshotCoordinator::check_slow_transactions() {
 /// No shard delays a change unless all can commit. This also deletes the cuts of earlier attempts.
 void SnapshotCoordinator::measure_commit_time() {
   ++creations_.front().attempt_count;
-  call_all_shards(op::kRetainSnapshots,
-                  make_retention_request(load_snapshot_catalog(*context_.get_snapshot())),
+  call_all_shards(op::kRetainSnapshots, make_retention_request(*context_.get_snapshot()),
                   [this, start_time = context_.get_time()](const auto&) {
                     creations_.front().commit_time = context_.get_time() - start_time;
                     select_id();
@@ -205,7 +207,9 @@ void SnapshotCoordinator::cut_shards(const pb::CutSnapshotRequest& request) {
   *finish.mutable_snapshot() = creations_.front().snapshot;
   finish.mutable_snapshot()->set_time_ns(context_.get_wall_time_ns());
   finish.set_shard_count(creations_.front().shard_count);
-  call_all_shards(op::kCutSnapshot, request, [this, finish](const auto&) {
+  call_all_shards(op::kCutSnapshot, request, [this, finish](const auto& replies) mutable {
+    for (const pb::CutSnapshotReply& reply : replies)
+      finish.set_backup_cut_number(std::max(finish.backup_cut_number(), reply.backup_cut_number()));
     context_.propose(op::kFinishSnapshot, finish, pb::PRIORITY_FOREGROUND,
                      [this](Result<pb::SnapshotInfo> reply) {
                        reply ? finish_creation(std::move(reply)) : fail_attempt(reply.error());
@@ -287,9 +291,8 @@ void SnapshotCoordinator::queue_scheduled_snapshot() {
 
 void SnapshotCoordinator::send_retained_snapshots() {
   next_retention_time_ = context_.get_time() + kRetentionInterval;
-  const pb::SnapshotCatalog catalog = load_snapshot_catalog(*context_.get_snapshot());
-  if (catalog.last_id() == 0) return;
-  const pb::RetainSnapshotsRequest request = make_retention_request(catalog);
+  const pb::RetainSnapshotsRequest request = make_retention_request(*context_.get_snapshot());
+  if (request.last_id() == 0) return;
   for (ShardId shard = 0; shard < context_.get_cluster()->get_shard_count(); ++shard) {
     context_.call_shard(
         op::kRetainSnapshots, shard, request, [this](const Result<pb::Empty>& reply) {

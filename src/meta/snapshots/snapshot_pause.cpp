@@ -2,6 +2,7 @@
 
 #include <absl/numeric/int128.h>
 
+#include "meta/backup/change_log.h"
 #include "meta/namespace/inode_ids.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/old_records.h"
@@ -74,10 +75,12 @@ Result<pb::Empty> start_pause(CommandContext& context, const pb::SnapshotPause& 
   return pb::Empty();
 }
 
-Result<pb::Empty> cut_shard(CommandContext& context, const pb::CutSnapshotRequest& request) {
+Result<pb::CutSnapshotReply> cut_shard(CommandContext& context,
+                                       const pb::CutSnapshotRequest& request) {
+  pb::CutSnapshotReply reply;
+  reply.set_backup_cut_number(get_cut_number(context.store));
   pb::ShardSnapshots state = load_shard_snapshots(context.store);
-  if (std::ranges::count(state.snapshots(), request.id(), &ShardSnapshot::id) != 0)
-    return pb::Empty();
+  if (std::ranges::count(state.snapshots(), request.id(), &ShardSnapshot::id) != 0) return reply;
   TRY(check_not_frozen(context));
   // Another nonce is from a repeated request, which may have arrived after another shard's cut.
   const uint64_t nonce = TRY(load_pause(context, request.id())).nonce();
@@ -88,7 +91,7 @@ Result<pb::Empty> cut_shard(CommandContext& context, const pb::CutSnapshotReques
   snapshot.set_id(request.id());
   snapshot.set_first_new_inode(get_min_new_inode_id(context));
   store_shard_snapshots(context.store, state);
-  return pb::Empty();
+  return reply;
 }
 
 /// Serves the coordinator's calls, whose replies do not coincide with a commit.

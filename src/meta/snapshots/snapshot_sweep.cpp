@@ -1,7 +1,9 @@
 #include "meta/snapshots/snapshot_sweep.h"
 
+#include "meta/backup/change_log.h"
 #include "meta/snapshots/file_versions.h"
 #include "meta/snapshots/snapshot_pause.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/snapshots.h"
 
 namespace exnode::meta {
@@ -24,6 +26,8 @@ Result<pb::Empty> retain_snapshots(CommandContext& context,
       snapshot.set_is_deleted(true);
   }
   store_shard_snapshots(context.store, state);
+  if (context.format_version >= op::kBackupMarkFormatVersion)
+    merge_cut_number(context, request.backup_cut_number());
   end_snapshot_pause(context.store, request.last_id());
   context.events.emplace_back(SnapshotDeleted{});
   return pb::Empty();

@@ -40,7 +40,7 @@ inline constexpr Operation<pb::TrimChangeLogRequest, pb::Empty> kTrimChangeLog{
 inline constexpr Operation<pb::Empty, pb::BackupSettings> kDetachArchiver{
     {1307, "detach_archiver", Kind::kCommand, kAdmin | kRootUser, 4}, kBackupProperties};
 inline constexpr Operation<pb::Empty, pb::BackupStatus> kGetBackupStatus{
-    {1308, "get_backup_status", Kind::kQuery, kAdmin | kUser}, kBackupProperties};
+    {1308, "get_backup_status", Kind::kQuery, kAdmin | kUser | kMeta}, kBackupProperties};
 /// Marks the backup as outdated because of lost disks, or withdraws that mark. The hold stays.
 inline constexpr Operation<pb::SetBackupLossRequest, pb::Empty> kSetBackupLoss{
     {1310, "set_backup_loss", Kind::kIdempotentCommand, kInternal, kBackupMarkFormatVersion},

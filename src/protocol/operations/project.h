@@ -1,5 +1,7 @@
 #pragma once
 
+#include "common/error.h"
+#include "exnode/cluster_view.h"
 #include "proto/exnode.pb.h"
 #include "proto/project.pb.h"
 #include "protocol/operations/operation.h"
@@ -45,5 +47,12 @@ inline constexpr Operation<pb::AssignInodesRequest, pb::Empty> kAssignInodes{
     kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::AssignmentProgress> kGetAssignmentProgress{
     {1476, "get_assignment_progress", Kind::kQuery, kMeta}, kCacheNeutral};
+
+inline Status check_tier_quota_format(const ClusterView& cluster) {
+  if (cluster.get_map().format_version() >= kProjectFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "a tier's quota needs format version {}; upgrade every metadata node",
+                    kProjectFormatVersion);
+}
 
 }  // namespace exnode::op

@@ -65,7 +65,7 @@ inline constexpr Operation<pb::SnapshotPause, pb::Empty> kStartSnapshotPause{
     {1407, "start_snapshot_pause", Kind::kIdempotentCommand, kInternal, kSnapshotFormatVersion},
     kSnapshotProperties};
 /// Fails with kConflict unless one of the request's pauses is in effect.
-inline constexpr Operation<pb::CutSnapshotRequest, pb::Empty> kCutSnapshot{
+inline constexpr Operation<pb::CutSnapshotRequest, pb::CutSnapshotReply> kCutSnapshot{
     {1408, "cut_snapshot", Kind::kIdempotentCommand, kMeta, kSnapshotFormatVersion},
     kSnapshotProperties};
 inline constexpr Operation<pb::RetainSnapshotsRequest, pb::Empty> kRetainSnapshots{

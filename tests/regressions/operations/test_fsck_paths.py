@@ -3,10 +3,9 @@
 import pytest
 
 from backups import erase_data_directory, get_status, list_names
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until
+from support import MIB, check_precondition, make_depot_option, wait_until
 
 
-@known_bug("OP9")
 @pytest.mark.parametrize("holder", ["snapshot", "trash", pytest.param(None, id="control_live")])
 def test_fsck_names_unreadable_file(cluster, holder):
     cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(3))

@@ -7,13 +7,12 @@ import pytest
 
 from backups import (ARCHIVER, destroy_metadata, erase_data_directory, get_status, list_problems,
                      save_files, wait_for_restore_point, wait_until_healthy)
-from support import (MIB, capture_error, check_precondition, find_read_error, known_bug,
+from support import (MIB, capture_error, check_precondition, find_read_error,
                      make_depot_option, wait_until)
 
 OPTIONS = ("--no-throttle", "--depot-capacity=128MiB", "--archiver")
 
 
-@known_bug("OP13")
 @pytest.mark.parametrize("first_capacity", [
     pytest.param("512MiB", id="unequal_depots"),
     pytest.param("128MiB", id="control_equal_depots"),

@@ -5,10 +5,9 @@ import re
 import pytest
 
 from backups import wait_until_healthy
-from support import format_result, known_bug, make_depot_option
+from support import format_result, make_depot_option
 
 
-@known_bug("OP11")
 @pytest.mark.parametrize("host, room", [
     pytest.param("Storage7", "B12", id="upper_case"),
     pytest.param("storage7", "b12", id="control_lower_case"),

@@ -3,14 +3,13 @@
 import pytest
 
 from backups import wait_until_healthy
-from support import check_precondition, known_bug, make_depot_option, wait_until
+from support import check_precondition, make_depot_option, wait_until
 
 
 def preview_room_outage(cluster, room):
     return cluster.query_json("maintenance", "start", "--room", room, "--for", "1h", "--dry-run")
 
 
-@known_bug("OP3")
 @pytest.mark.parametrize("is_first_room_down", [
     pytest.param(False, id="first_room_declared"),
     pytest.param(True, id="control_first_room_down"),
@@ -31,7 +30,6 @@ def test_preview_counts_metadata_nodes_of_all_declared_rooms(cluster, is_first_r
     assert preview["unavailable_shards"] == [0, 1, 2, 3], preview
 
 
-@known_bug("OP3")
 @pytest.mark.parametrize("is_room_down", [
     pytest.param(True, id="room_down"),
     pytest.param(False, id="control_room_running"),

@@ -8,7 +8,7 @@ import pytest
 from backups import (ARCHIVER, accept_rollback, create_released_cluster, destroy_metadata,
                      get_status, list_names, restore_cluster, run_released, save_files,
                      upgrade_processes, wait_for_restore_point)
-from support import MIB, check_precondition, get_shard, known_bug, make_depot_option, wait_until
+from support import MIB, check_precondition, get_shard, make_depot_option, wait_until
 
 OPTIONS = ("--no-throttle", "--depot-capacity=256MiB", make_depot_option(3))
 RELEASED_VERSION = 3
@@ -32,7 +32,6 @@ def compare_preview_with_deletion(cluster, *options):
     return printed_bytes, stored_bytes - get_stored_bytes(cluster)
 
 
-@known_bug("OP4")
 @pytest.mark.parametrize("shard_count", [
     pytest.param(3, id="shards_added_after_restore_point"),
     pytest.param(1, id="control_no_added_shard"),
@@ -54,7 +53,6 @@ def test_dry_run_counts_the_data_of_missing_shards(cluster, shard_count):
 
 
 @pytest.mark.upgrade
-@known_bug("OP4")
 @pytest.mark.parametrize("is_mount_upgraded", [
     pytest.param(False, id="old_mount"),
     pytest.param(True, id="control_new_mount"),

@@ -4,7 +4,7 @@ import pytest
 
 from backups import (create_released_cluster, list_names, upgrade_processes,
                      wait_for_format_version, wait_until_healthy)
-from support import (MIB, USER_ID, create_directory, format_result, known_bug, make_depot_option,
+from support import (MIB, USER_ID, create_directory, format_result, make_depot_option,
                      run_command)
 
 RELEASED_VERSION = 3
@@ -18,7 +18,6 @@ def upgrade_metadata_nodes(cluster):
 
 
 @pytest.mark.upgrade
-@known_bug("OP6")
 @pytest.mark.parametrize("upgraded_roles", [
     pytest.param({"meta"}, id="old_mount"),
     pytest.param({"meta", "mount"}, id="control_new_mount"),
@@ -42,7 +41,6 @@ def test_usage_and_quota_work_during_rolling_upgrade(cluster, upgraded_roles):
 
 
 @pytest.mark.upgrade
-@known_bug("OP10")
 @pytest.mark.parametrize("is_metadata_upgraded", [
     pytest.param(False, id="old_metadata"),
     pytest.param(True, id="control_new_metadata"),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until, write_files
+from support import MIB, check_precondition, make_depot_option, wait_until, write_files
 from tiers import apply_rules
 
 FILE_COUNT = 16
@@ -17,7 +17,6 @@ policy = "capacity"
 """
 
 
-@known_bug("TG6")
 @pytest.mark.parametrize("shard_count", [
     pytest.param(8, id="eight_shards"),
     pytest.param(1, id="control_one_shard"),

@@ -4,11 +4,10 @@ import time
 
 import pytest
 
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until, write_files
+from support import MIB, check_precondition, make_depot_option, wait_until, write_files
 from tiers import create_policy_directory, get_cached_copy, list_depots
 
 
-@known_bug("TG5")
 @pytest.mark.parametrize("restarted_count", [
     pytest.param(6, id="all_depots"),
     pytest.param(1, id="control_one_depot"),

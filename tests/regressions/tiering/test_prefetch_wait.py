@@ -2,12 +2,11 @@
 
 import pytest
 
-from support import (MIB, TIMEOUT_EXIT_CODE, check_precondition, format_result, known_bug,
+from support import (MIB, TIMEOUT_EXIT_CODE, check_precondition, format_result,
                      make_depot_option, write_files)
 from tiers import create_policy_directory, get_cached_copy, stop_depots_for_maintenance
 
 
-@known_bug("TG1")
 @pytest.mark.parametrize("is_depot_down", [
     pytest.param(True, id="depot_down"),
     pytest.param(False, id="control_all_up"),
@@ -27,7 +26,6 @@ def test_prefetch_larger_than_cache_fails(cluster, is_depot_down):
     assert result.returncode == 1, format_result(result)
 
 
-@known_bug("TG2")
 @pytest.mark.parametrize("is_depot_down", [
     pytest.param(True, id="depot_down"),
     pytest.param(False, id="control_all_up"),

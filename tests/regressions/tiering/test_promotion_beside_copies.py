@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until, write_files
+from support import MIB, check_precondition, make_depot_option, wait_until, write_files
 from tiers import apply_rules, create_policy_directory, list_depots
 
 RULES = """
@@ -15,7 +15,6 @@ policy = "mirror"
 """
 
 
-@known_bug("TG7")
 @pytest.mark.parametrize("has_copies", [
     pytest.param(True, id="copies"),
     pytest.param(False, id="control_no_copies"),

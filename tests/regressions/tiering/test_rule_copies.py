@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until
+from support import MIB, check_precondition, make_depot_option, wait_until
 from tiers import apply_rules, create_policy_directory, get_cached_copy
 
 COOLING_RULES = """
@@ -49,7 +49,6 @@ def has_complete_copy(description):
     return bool(description["cached_copy"]) and description["cached_copy"]["complete"]
 
 
-@known_bug("TG4")
 @pytest.mark.parametrize("has_earlier_copy", EARLIER_COPY_CASES)
 def test_cooling_waits_for_complete_copy(cluster, has_earlier_copy):
     """N11: a file that is being read leaves `ssd` only once its copy is complete."""
@@ -78,7 +77,6 @@ def test_cooling_waits_for_complete_copy(cluster, has_earlier_copy):
         time.sleep(0.1)
 
 
-@known_bug("TG4")
 @pytest.mark.parametrize("has_earlier_copy", EARLIER_COPY_CASES)
 def test_cache_for_copies_rewritten_file(cluster, has_earlier_copy):
     """N10: a matching file has a copy in the pass after a read."""

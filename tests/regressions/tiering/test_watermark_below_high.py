@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from support import MIB, capture_error, known_bug, make_depot_option, write_files
+from support import MIB, capture_error, make_depot_option, write_files
 from tiers import apply_rules, list_depots, stop_depots_for_maintenance
 
 # The watermark of the example in docs/rules.md.
@@ -17,7 +17,6 @@ policy = "capacity"
 """
 
 
-@known_bug("TG3")
 @pytest.mark.parametrize("maintenance", [
     pytest.param(("--host", "ssd-5"), id="one_host"),
     pytest.param(("--room", "b"), id="one_room"),

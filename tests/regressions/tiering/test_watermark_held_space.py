@@ -5,7 +5,7 @@ import time
 import pytest
 
 from backups import ARCHIVER, get_status, save_files, wait_for_restore_point
-from support import MIB, check_precondition, known_bug, make_depot_option, wait_until
+from support import MIB, check_precondition, make_depot_option, wait_until
 
 RULES = """
 [[watermark]]
@@ -20,7 +20,6 @@ def count_hot_files(cluster, paths):
     return sum(cluster.query_json("show", path)["policy"] == "mirror" for path in paths)
 
 
-@known_bug("OP7")
 @pytest.mark.parametrize("is_archiver_stopped", [
     pytest.param(True, id="archiver_stopped"),
     pytest.param(False, id="control_archiver_running"),

@@ -4,7 +4,10 @@
 #include "meta/backup/keys.h"
 #include "meta/backup/module.h"
 #include "meta/namespace/repair_steps.h"
+#include "meta/snapshots/snapshot_catalog.h"
 #include "protocol/operations/backup.h"
+#include "protocol/operations/snapshots.h"
+#include "support/file_system_registry.h"
 #include "unit/meta_namespace/namespace_fixture.h"
 
 namespace exnode::meta {
@@ -28,7 +31,8 @@ void apply_changes(std::string_view changes, Transaction& store) {
 /// Shards with one directory each, files in the first directory, and an archive in memory.
 class ArchivedNamespace {
  public:
-  ArchivedNamespace() {
+  explicit ArchivedNamespace(Registry registry = make_registry())
+      : shards(std::move(registry), make_test_map(kShardCount)) {
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
       callers.push_back({.session = shards.open_session(shard)});
       directories.push_back(create_inode(kRootInode, std::to_string(shard), S_IFDIR, shard));
@@ -81,7 +85,7 @@ class ArchivedNamespace {
     }
   }
 
-  TestShards shards{make_registry(), make_test_map(kShardCount)};
+  TestShards shards;
   std::vector<Caller> callers;
   std::vector<InodeId> directories;
   std::array<std::string, kShardCount> archive;
@@ -140,6 +144,42 @@ TEST(BackupCutTest, RestoredTransactionsFinishWithoutARepair) {
     ASSERT_EQ(name_count, kFileCount);
   }
   EXPECT_GT(cut_transaction_count, 20);
+}
+
+TEST(BackupCutTest, EveryShardHasTheSnapshotsOfTheCatalog) {
+  for (const bool is_deletion : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_deletion={}", is_deletion));
+    ArchivedNamespace source(make_file_system_modules());
+    for (ShardId shard = 0; shard < kShardCount; ++shard) source.copy_records(shard);
+    pb::SnapshotInfo request;
+    request.set_name("daily");
+    // One shard's cut precedes the change, and the others' cuts follow it.
+    if (!is_deletion) source.queue_cut(1);
+    source.shards.advance_time(1s);
+    ASSERT_TRUE(source.shards.call(op::kCreateSnapshot, kRootShard, request, source.callers[0]));
+    if (is_deletion) {
+      source.queue_cut(kRootShard);
+      ASSERT_TRUE(source.shards.call(op::kDeleteSnapshot, kRootShard, request, source.callers[0]));
+    }
+    source.shards.advance_time(1s);
+
+    TestShards restored(make_file_system_modules(), make_test_map(kShardCount));
+    for (ShardId shard = 0; shard < kShardCount; ++shard) {
+      source.queue_cut(shard);
+      source.shards.advance_time(100ms);
+      source.read_to_cut(shard);
+      restored.run_command(shard, [&](CommandContext& context) {
+        apply_changes(source.archive[shard], context.store);
+      });
+    }
+    const pb::SnapshotCatalog catalog = load_snapshot_catalog(restored.get_store(kRootShard));
+    ASSERT_EQ(catalog.snapshots_size(), is_deletion ? 1 : 0);
+    for (ShardId shard = 0; is_deletion && shard < kShardCount; ++shard) {
+      const pb::ShardSnapshots state = restored.call(op::kGetShardSnapshots, shard, {}).value();
+      ASSERT_EQ(state.snapshots_size(), 1);
+      EXPECT_FALSE(state.snapshots(0).is_deleted());
+    }
+  }
 }
 
 TEST(BackupCutTest, ACopyOfAChangingShardEqualsTheShardAtTheCut) {

@@ -3,6 +3,7 @@
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/policy.h"
+#include "exnode/segment_geometry.h"
 
 namespace exnode::meta {
 namespace {
@@ -49,6 +50,19 @@ LayoutSpace compute_space(const pb::Policy& policy, const ClusterView& cluster, 
         std::min(space.free_fraction, double(free_bytes) / double(free_bytes + used_bytes));
   }
   return space;
+}
+
+/// Returns the fraction of the segment's bytes that are on running depots, which can free them.
+double get_releasable_fraction(const pb::Segment& segment, const ClusterView& cluster) {
+  uint64_t total_bytes = 0;
+  uint64_t releasable_bytes = 0;
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    const uint64_t length = get_fragment_length(segment, index);
+    const pb::DepotInfo* depot = cluster.find_depot(segment.fragments(index).depot());
+    total_bytes += length;
+    if (depot == nullptr || depot->state() == pb::DEPOT_STATE_UP) releasable_bytes += length;
+  }
+  return double(releasable_bytes) / double(total_bytes);
 }
 
 }  // namespace
@@ -179,6 +193,9 @@ void CompactionCandidates::visit_segment(const pb::SegmentRecord& record) {
   }
   const LayoutSpace space = get_space(layout);
   if (!space.has_depots || dead_fraction <= space.get_min_dead_fraction()) return;
+  // The whole copy goes to running depots, so it must be smaller than the part that they free.
+  if (1 - dead_fraction >= (1 - kMinDeadFraction) * get_releasable_fraction(segment, *cluster_))
+    return;
   const TimePoint now = context_.get_time();
   const Candidate initial{.is_staged = segment.is_staged(), .discovery_time = now};
   Candidate& candidate = candidates_.try_emplace(segment.id(), initial).first->second;

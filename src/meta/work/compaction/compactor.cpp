@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "meta/layout/capabilities.h"
+#include "meta/layout/lineage.h"
 
 namespace exnode::meta {
 namespace {
@@ -26,6 +27,7 @@ std::optional<Compactor::Plan> Compactor::plan_order() {
   if (!batch_ && candidates_.get_ranking().empty() && !small_segments_.has_groups())
     return std::nullopt;
   const auto store = context_.get_snapshot();
+  if (load_lineage(*store).is_rolled_back()) return std::nullopt;  // Depots would free nothing.
   if (!batch_) start_batch(*store);
   if (!batch_ && small_segments_.has_groups()) start_merge(*store);
   if (!batch_) return std::nullopt;

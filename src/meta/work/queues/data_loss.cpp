@@ -1,14 +1,16 @@
 #include "meta/work/queues/data_loss.h"
 
-#include "exnode/segment_health.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "exnode/intact_range.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/swap.h"
 
 namespace exnode::meta {
 namespace {
 
-bool is_segment_destroyed(const pb::SegmentRecord& record, const ClusterView& cluster,
-                          bool has_met_damage) {
+bool are_extents_destroyed(const pb::SegmentRecord& record, const std::vector<Extent>& extents,
+                           const ClusterView& cluster, bool has_met_damage) {
   const pb::Segment& segment = record.segment();
   const SegmentHealth health =
       assess_segment(segment, cluster, {.damaged_mask = record.damaged_fragments()});
@@ -27,7 +29,11 @@ bool is_segment_destroyed(const pb::SegmentRecord& record, const ClusterView& cl
     }
   }
   if (!has_met_damage || has_unavailable_depot) damaged_count = 0;
-  return retired_count + damaged_count > segment.parity_count();
+  return retired_count + damaged_count > segment.parity_count() &&
+         !std::ranges::all_of(extents, [&](const Extent& extent) {
+           return is_range_intact(segment, extent.segment_offset, extent.length,
+                                  get_absent_mask(health));
+         });
 }
 
 }  // namespace
@@ -47,16 +53,16 @@ bool has_uncopied_bytes(const Reader& store, const FileRange& range, PolicyId po
 
 bool is_range_destroyed(const Reader& store, const ClusterView& cluster, const FileRange& range,
                         PolicyId policy, bool has_met_damage) {
-  SegmentSet segments;
+  absl::flat_hash_map<SegmentId, std::vector<Extent>> segments;
   scan_extents(store, range.inode, range.begin, range.end, [&](const Extent& extent) {
-    segments.insert(extent.segment);
+    segments[extent.segment].push_back(extent);
     return true;
   });
   bool has_destroyed_segment = false;
-  for (const SegmentId id : segments) {
+  for (const auto& [id, extents] : segments) {
     const pb::SegmentRecord record = find_segment(store, id).value();
     if (is_in_policy_layout(record.segment(), policy)) continue;
-    if (!is_segment_destroyed(record, cluster, has_met_damage)) return false;
+    if (!are_extents_destroyed(record, extents, cluster, has_met_damage)) return false;
     has_destroyed_segment = true;
   }
   return has_destroyed_segment;

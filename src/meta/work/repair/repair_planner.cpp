@@ -1,6 +1,8 @@
 #include "meta/work/repair/repair_planner.h"
 
+#include "common/metrics.h"
 #include "exnode/cached_copies.h"
+#include "exnode/maintenance.h"
 #include "exnode/repair_space.h"
 
 namespace exnode::meta {
@@ -18,7 +20,26 @@ constexpr Duration kMaxBackoff = 30s;
 constexpr size_t kClaimsPerDepot = 256;
 constexpr size_t kMinClaimLimit = 8;
 
+bool is_only_in_maintenance(const pb::Segment& segment, const SegmentHealth& health,
+                            const ClusterView& cluster) {
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    if (health.fragments[index] == FragmentState::kDown &&
+        !is_in_maintenance(cluster.get_map(),
+                           *cluster.find_depot(segment.fragments(index).depot())))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
+
+RepairPlanner::RepairPlanner(LeaderContext& context)
+    : context_(context),
+      maintenance_gauge_(get_gauge("exnode_meta_maintenance_segments",
+                                   "Degraded segments that only wait for a maintenance to end",
+                                   {{"shard", std::to_string(context.get_shard_id())}})) {}
+
+RepairPlanner::~RepairPlanner() { maintenance_gauge_.Set(0); }
 
 SegmentHealth assess_segment(const pb::SegmentRecord& record, const ClusterView& cluster) {
   // Cached copies protect nothing, and CopyEvictor replaces them.
@@ -83,6 +104,7 @@ bool RepairPlanner::continue_round() {
   if (budget <= 0) return true;
 
   counts_ = round_->counts;
+  maintenance_gauge_.Set(static_cast<double>(round_->maintenance_count));
   has_rebuilds_ = !candidates_.empty() && !candidates_.begin()->is_only_moving;
   affected_depot_count_ = round_->affected_depots.size();
   if (round_->has_new_damage && counts_->degraded_segments() == 0)
@@ -116,7 +138,14 @@ void RepairPlanner::visit_segment(const Reader& store, SegmentId id,
   if (!health.is_readable) counts.set_unavailable_segments(counts.unavailable_segments() + 1);
   if (health.is_misplaced) counts.set_misplaced_segments(counts.misplaced_segments() + 1);
   if (health.is_draining) counts.set_draining_segments(counts.draining_segments() + 1);
-  if (health.needs_rebuild && select_allocations(record->segment(), health).empty()) {
+  if (health.is_degraded && !health.needs_rebuild && health.is_readable &&
+      is_only_in_maintenance(record->segment(), health, *cluster_))
+    ++round_->maintenance_count;
+  const auto is_rebuilt = [&](AllocationId allocation) {
+    return !is_moving(health.fragments[allocation % kMaxFragmentCount]);
+  };
+  if (health.needs_rebuild &&
+      std::ranges::none_of(select_allocations(record->segment(), health), is_rebuilt)) {
     counts.set_delay_reason(
         "the rebuild of segments that still tolerate a failure waits, as it would take the space "
         "that users' writes need");
@@ -163,7 +192,8 @@ std::vector<AllocationId> RepairPlanner::select_allocations(const pb::Segment& s
   int spare_count = health.spare_count;
   for (const AllocationId allocation : health.allocations_to_replace) {
     const FragmentState state = health.fragments[allocation % kMaxFragmentCount];
-    if (state == FragmentState::kDamaged || (state == FragmentState::kLost && spare_count++ <= 0))
+    if (state == FragmentState::kDamaged || is_moving(state) ||
+        (state == FragmentState::kLost && spare_count++ <= 0))
       allocations.push_back(allocation);
   }
   return allocations;

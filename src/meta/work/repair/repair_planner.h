@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <prometheus/gauge.h>
 
 #include <deque>
 #include <map>
@@ -20,7 +21,8 @@ SegmentHealth assess_segment(const pb::SegmentRecord& record, const ClusterView&
 /// the depot and damage indexes, and hands out those that need work, most endangered first.
 class RepairPlanner {
  public:
-  explicit RepairPlanner(LeaderContext& context) : context_(context) {}
+  explicit RepairPlanner(LeaderContext& context);
+  ~RepairPlanner();
 
   /// Starts a round if one is due and takes a bounded step. Returns true if the round goes on.
   bool continue_round();
@@ -60,6 +62,7 @@ class RepairPlanner {
     uint64_t cursor = 0;
     size_t visited_count = 0;
     pb::WorkStatus counts;
+    uint64_t maintenance_count = 0;
     bool has_new_damage = false;  ///< Reported during the round, which may not count it.
     bool has_found_fragments = false;
   };
@@ -83,6 +86,7 @@ class RepairPlanner {
   void add_candidate(const pb::Segment& segment, const SegmentHealth& health);
 
   LeaderContext& context_;
+  prometheus::Gauge& maintenance_gauge_;
   PlacementAudit audit_{context_};
   std::shared_ptr<const ClusterView> cluster_;
   std::map<DepotId, std::pair<pb::DepotState, bool>> abnormal_depots_;  ///< With is_draining.

@@ -1,6 +1,7 @@
 #include "meta/work/repair/rewriter.h"
 
 #include "exnode/placement.h"
+#include "exnode/repair_space.h"
 #include "meta/work/repair/repair_planner.h"
 
 namespace exnode::meta {
@@ -24,9 +25,14 @@ void Rewriter::note_fragmented_file(const ExnodeFragmented& event) {
 bool Rewriter::can_recode_damaged_segment(const Reader& store, SegmentId id) const {
   const auto cluster = context_.get_cluster();
   const auto record = find_segment(store, id);
-  if (!record || !assess_segment(*record, *cluster).needs_rebuild) return false;
+  const SegmentHealth health = record ? assess_segment(*record, *cluster) : SegmentHealth();
+  if (!health.needs_rebuild) return false;
   const pb::Policy* policy = cluster->find_policy(record->segment().policy());
-  return policy != nullptr && check_placeable(*policy, *cluster, SpaceClass::kRecovery).has_value();
+  // As for a rebuild, only an urgent rewrite may take the space that users' writes need.
+  const bool is_urgent = is_endangered(health) || record->damaged_fragments() != 0;
+  return policy != nullptr &&
+         check_placeable(*policy, *cluster,
+                         is_urgent ? SpaceClass::kRecovery : SpaceClass::kMigration);
 }
 
 void Rewriter::note_unrepairable_segment(SegmentId id) {
