@@ -14,12 +14,14 @@ Only the chosen option was built. The others were rejected by reasoning, and hav
 | The process | Right for `rm` and `find -delete`. A Python program that commits and then calls `rmtree` gets its journal back |
 | The process, until it creates a name | The journal's removal comes after its creation, and a thread that writes elsewhere splits a tree |
 | The process, with a pass for each directory that its next listing ends | Go's `RemoveAll` lists again after each batch, and would be split |
-| **The same, but a listing within 1 s continues a pass that follows a listing and has seen no new name** | Chosen |
+| **The same, but a listing within 5 s continues a pass that follows a listing and has seen no new name** | Chosen |
 
 A wrong split leaves names in the trash, which the restore reports. A wrong merge corrupts a tree silently, so each doubt ends the pass.
 
 The first design kept nothing in a restored directory. A repeated restore then saw one remaining removal, the journal's, and restored it. So the directory keeps its last removal, and earlier entries
 need `--removal`.
+
+The first version counted any process's listing, so an `ls` between a job's commit and its `rmtree` hid the journal's creation ([NT3](bugs/NT1-restores-after-the-first-fix.md)).
 
 ## What remains
 

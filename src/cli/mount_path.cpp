@@ -12,6 +12,9 @@ Result<MountPath> MountPath::resolve(const fs::path& path) {
   if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
   std::error_code error;
   fs::path resolved = fs::absolute(path, error);
+  if (std::error_code ignored;
+      !resolved.has_filename() && !fs::is_symlink(resolved.parent_path(), ignored))
+    resolved = resolved.parent_path();
   // The last component is not followed, as the path may name a symbolic link.
   const bool has_name =
       resolved.has_filename() && resolved.filename() != "." && resolved.filename() != "..";

@@ -136,9 +136,8 @@ Status restore_files(const SnapshotOptions& options) {
                       escape_text(options.path), resolved.error());
   }
   MountPath source = TRY(std::move(resolved));
-  const CopyReport report = TRY(copy_from_snapshot(
-      source, TRY(find_snapshot(source.client)),
-      options.target_path.empty() ? source.get_absolute_path().native() : options.target_path));
+  const CopyReport report =
+      TRY(copy_from_snapshot(source, TRY(find_snapshot(source.client)), options.target_path));
   if (options.is_json) {
     print_json({{"files", report.file_count},
                 {"bytes", report.byte_count},

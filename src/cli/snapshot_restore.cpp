@@ -1,6 +1,8 @@
 #include "cli/snapshot_restore.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,6 +40,20 @@ std::string make_partial_name() {
   return fmt::format("{}{:016x}", op::kPartialCopyPrefix, generate_random_id());
 }
 
+/// Returns a path, relative to `directory`, for a copy that will get a name in it. An append-only
+/// directory cannot lose a name, so the copy starts above it.
+std::string make_partial_path(int directory) {
+  constexpr size_t kMaxPrefixLength = 48;
+  std::string prefix;
+  for (; prefix.size() < kMaxPrefixLength; prefix += "../") {
+    const FileDescriptor ancestor(
+        openat(directory, (prefix + ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    long flags = 0;
+    if (ioctl(ancestor.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_APPEND_FL) == 0) break;
+  }
+  return prefix + make_partial_name();
+}
+
 /// Gives a complete copy its name.
 Status publish_copy(int directory, const char* partial_name, const char* name) {
   int result = renameat2(directory, partial_name, directory, name, RENAME_NOREPLACE);
@@ -67,7 +83,9 @@ class TreeCopier {
     // A tree of which only some files have failed is kept.
     Status status;
     if (file_count_ != 0) status = publish_copy(parent_.get(), top_name_.c_str(), name.c_str());
-    if (!status) status.error().message += fmt::format("; it is {}", top_name_);
+    if (!status && unlinkat(parent_.get(), top_name_.c_str(), 0) != 0)
+      status.error().message += fmt::format("; it is {}", top_name_);
+    if (!status) file_count_ = byte_count_ = 0;
     report_failure(top, status);
     return {file_count_, byte_count_, failed_count_};
   }
@@ -233,7 +251,7 @@ class TreeCopier {
   const pb::ControlRequest request_;
   const FileDescriptor parent_;
   const fs::path parent_path_;
-  const std::string top_name_ = make_partial_name();
+  const std::string top_name_ = make_partial_path(parent_.get());
   fs::path top_path_;
   std::mutex mutex_;
   std::condition_variable tasks_changed_;
@@ -289,7 +307,8 @@ Result<MountPath> resolve_snapshot_path(const fs::path& path, SnapshotFinder fin
 }
 
 Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
-                                      const fs::path& target) {
+                                      const fs::path& other_path) {
+  const fs::path target = other_path.empty() ? source.get_absolute_path() : other_path;
   const auto record = fetch_snapshot_record(source, snapshot);
   if (!record) {
     return make_error(ErrorCode::kNotFound, "cannot find {} in the snapshot: {}",
@@ -303,6 +322,14 @@ Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
   const fs::path path = target.has_filename() ? target : target.parent_path();
   auto parent =
       TRY(open_file(path.has_parent_path() ? path.parent_path() : ".", O_PATH | O_DIRECTORY));
+  // The original path has no symbolic link, and its owner could aim a new one anywhere.
+  if (std::error_code error;
+      other_path.empty() && fs::read_symlink(fmt::format("/proc/self/fd/{}", parent.get()),
+                                             error) != path.parent_path()) {
+    return make_error(ErrorCode::kConflict,
+                      "{} now leads through a symbolic link; name another path with --to",
+                      escape_text(path.native()));
+  }
   std::vector<ControlClient> clients;
   while (std::ssize(clients) < (S_ISDIR(record->mode()) ? kThreadCount : 1))
     clients.push_back(TRY(ControlClient::connect(source.existing_directory)));

@@ -16,10 +16,11 @@ struct CopyReport {
 /// Returns the record that `source` has in `snapshot`.
 Result<pb::Inode> fetch_snapshot_record(MountPath& source, uint64_t snapshot);
 
-/// Copies `source` as it is in `snapshot` to `target`, which must not exist, like `cp -a`. Prints
-/// each failure, and continues with the other files.
+/// Copies `source` as it is in `snapshot` to `other_path`, or if that is empty to its own path,
+/// like `cp -a`. The target must not exist. Prints each failure, and continues with the other
+/// files.
 Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
-                                      const std::filesystem::path& target);
+                                      const std::filesystem::path& other_path);
 
 /// Returns the ID that a snapshot has on the cluster of a mount.
 using SnapshotFinder = absl::FunctionRef<Result<uint64_t>(mount::ControlClient&)>;

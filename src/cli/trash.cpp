@@ -121,6 +121,12 @@ Status restore_entries(const TrashOptions& options) {
     fmt::print(stderr, "exnode: {} other entries stay in the trash:{}\n", report.other_count,
                report.other_removals);
   }
+  if (report.shared_count != 0) {
+    fmt::print(stderr,
+               "exnode: {} directories may lack other users' files, which stay in their trash; "
+               "they or root can restore those\n",
+               report.shared_count);
+  }
   if (report.existing_count != 0) {
     const std::string message = fmt::format(
         "{} entries stay in the trash because their paths exist; restore them with --to",

@@ -55,22 +55,27 @@ InodeId find_directory(const MountPath& mount, const fs::path& path) {
   return mount.client.resolve_inode(path).value_or(0);
 }
 
-/// Fails if a user who could not search the `removed` directory might search the `live` one.
+/// Fails if the `live` directory might give a user a right that the `removed` one did not.
 Status check_merge(mount::ControlClient& client, InodeId removed, InodeId live) {
-  constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
   const pb::TrashDirectory old_state = TRY(fetch_trash_directory(client, removed));
   const pb::TrashDirectory new_state = TRY(fetch_trash_directory(client, live));
   const auto get_acl = [](const pb::TrashDirectory& state) {
     const auto acl = std::ranges::find(state.acls(), kAccessAclName, &pb::Xattr::name);
     return acl == state.acls().end() ? std::string() : acl->value();
   };
-  if ((old_state.mode() & kSearchBits) == kSearchBits && get_acl(old_state).empty()) return {};
-  const bool has_known_owner =
-      new_state.uid() == old_state.uid() || new_state.uid() == 0 || new_state.uid() == geteuid();
+  const uint32_t old_mode = old_state.mode();
   const bool has_same_classes =
       new_state.gid() == old_state.gid() && get_acl(new_state) == get_acl(old_state);
-  const uint32_t allowed_bits = has_same_classes ? old_state.mode() : 0;
-  if (has_known_owner && (new_state.mode() & kSearchBits & ~allowed_bits) == 0) return {};
+  const uint32_t common_rights =
+      get_acl(old_state).empty() ? old_mode >> 3 & old_mode & S_IRWXO : 0;
+  uint32_t allowed_bits = has_same_classes ? old_mode : common_rights << 3 | common_rights;
+  // Whoever could replace all its files gains nothing by owning the directory.
+  const bool has_known_owner = new_state.uid() == old_state.uid() || new_state.uid() == 0 ||
+                               new_state.uid() == geteuid() ||
+                               ((old_mode & S_ISVTX) == 0 && get_acl(old_state).empty() &&
+                                (allowed_bits & S_IRWXG) == S_IRWXG);
+  if ((old_mode & ~new_state.mode() & S_ISVTX) != 0) allowed_bits &= ~(S_IWGRP | S_IWOTH);
+  if (has_known_owner && (new_state.mode() & (S_IRWXG | S_IRWXO) & ~allowed_bits) == 0) return {};
   return make_error(ErrorCode::kPermissionDenied,
                     "this directory admits other users than the removed one, which had mode {:o}, "
                     "owner {} and group {}; restrict it, or use --to",
@@ -229,6 +234,7 @@ class TrashRestorer {
       return report_failure(step, step.status.error().message);
     const bool is_restored = step.entry != nullptr && step.status;
     report_.restored_count += is_restored ? 1 : 0;
+    report_.shared_count += step.entry != nullptr && step.entry->may_have_hidden_entries() ? 1 : 0;
     if (step.entry != nullptr && !S_ISDIR(step.entry->mode())) {
       report_.existing_count += is_restored ? 0 : 1;
       if (is_restored || find_directory(source_, step.source_path) == 0) return;

@@ -120,11 +120,14 @@ Result<TrashEntrySet> select_entries(const MountPath& path, const TrashListing& 
     top = nullptr;
   if (top != nullptr && (!S_ISDIR(top->mode()) || listing.entries.size() == 1))
     return TrashEntrySet{top};
+  // The command may repeat the restore of this directory, in which programs have run since.
+  const bool is_repetition = live && live->index() != 0 && filter.max_age == Duration::max();
   Entries candidates = selector.find_entries([&](const pb::TrashEntry& entry) {
     if (&entry == top) return true;
     if (!selector.is_top_entry(entry) || entry.path() == path.relative_path) return false;
     // An interrupted restore may have brought back some directories of `top`.
     if (top != nullptr) return is_content(entry) && entry.removal().id() == top->removal().id();
+    if (is_repetition) return is_content(entry);
     return filter.matches_age(entry) && entry.relation() != pb::TrashEntry::RELATION_EARLIER;
   });
   if (!candidates.empty() && is_one_removal(candidates))

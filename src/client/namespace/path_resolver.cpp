@@ -26,7 +26,7 @@ Result<InodeMap> fetch_ancestors(MetaClient& meta, InodeId root,
 
 Result<absl::flat_hash_map<InodeId, std::string>> resolve_directory_paths(
     const InodeMap& records, InodeId root, std::span<const InodeId> directories,
-    absl::FunctionRef<Result<bool>(const pb::Inode&)> is_visible) {
+    absl::FunctionRef<Result<bool>(const pb::Inode&, bool is_parent_hidden)> is_visible) {
   const auto format_id = [](InodeId id) { return fmt::format("<inode {}>", id); };
   absl::flat_hash_map<InodeId, std::string> paths{{root, ""}};
   absl::flat_hash_set<InodeId> hidden_ids;
@@ -41,7 +41,7 @@ Result<absl::flat_hash_map<InodeId, std::string>> resolve_directory_paths(
     if (id != kRootInode && !records.contains(id)) paths.try_emplace(id, format_id(id));
     if (!paths.contains(id)) continue;
     for (const pb::Inode* record : std::views::reverse(chain)) {
-      const bool is_hidden = hidden_ids.contains(record->parent()) || !TRY(is_visible(*record));
+      const bool is_hidden = !TRY(is_visible(*record, hidden_ids.contains(record->parent())));
       if (is_hidden) hidden_ids.insert(record->id());
       std::string path = is_hidden ? format_id(record->id())
                                    : join_path(paths.at(record->parent()), record->link_name());

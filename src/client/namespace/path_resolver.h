@@ -19,6 +19,6 @@ Result<InodeMap> fetch_ancestors(MetaClient& meta, InodeId root,
 /// "<inode N>", so that all names above it are hidden too. Omits those outside `root`.
 Result<absl::flat_hash_map<InodeId, std::string>> resolve_directory_paths(
     const InodeMap& records, InodeId root, std::span<const InodeId> directories,
-    absl::FunctionRef<Result<bool>(const pb::Inode&)> is_visible);
+    absl::FunctionRef<Result<bool>(const pb::Inode&, bool is_parent_hidden)> is_visible);
 
 }  // namespace exnode::client

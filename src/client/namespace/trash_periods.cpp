@@ -8,6 +8,7 @@ namespace exnode::client {
 namespace {
 
 constexpr Duration kClusterMapTimeout = 30s;
+constexpr Duration kStartTimeout = 60s;
 /// Only deeper walks look for a cycle, which keeps an allocation out of the others.
 constexpr uint32_t kUncheckedDepth = 64;
 
@@ -50,7 +51,8 @@ Status TrashPeriods::start_trash(const std::stop_token& stop_token) {
   for (ShardId shard = 0;
        shard < TRY(meta_.refresh_cluster(kClusterMapTimeout))->get_shard_count();) {
     for (; shard < meta_.get_cluster()->get_shard_count(); ++shard)
-      TRY(meta_.call(op::kStartTrash, shard, {}, {.stop_token = stop_token}));
+      TRY(meta_.call(op::kStartTrash, shard, {},
+                     {.timeout = kStartTimeout, .stop_token = stop_token}));
   }
   return {};
 }

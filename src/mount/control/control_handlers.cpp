@@ -127,7 +127,6 @@ RequestRules get_request_rules(const pb::ControlRequest& control) {
   // A forwarded operation has its version and its callers in its descriptor.
   return {
       .call_count = control.has_copies() ? 1 : 0,
-
       .reads_live_files = control.has_run_fsck() ||
                           std::ranges::count(kLiveFileQueries, control.forward().operation()) != 0};
 }

@@ -1,5 +1,6 @@
 #include "mount/control/trash_control.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <unistd.h>
 
 #include <latch>
@@ -87,8 +88,18 @@ Result<pb::ListTrashReply> list_entries(Request& request, const pb::TrashControl
   PermissionCheck check(request, pb::Preconditions());
   for (const auto& [id, record] : records) check.add_record(record);
   const bool sees_all = has_file_override(request);
-  // The owner of a directory could change its mode.
-  const auto is_visible = [&](const pb::Inode& record) -> Result<bool> {
+  absl::flat_hash_set<uint64_t> own_removals;
+  for (const pb::TrashEntry& entry : page.entries()) {
+    if (entry.remover() == request.caller.uid && entry.removal().id() != 0)
+      own_removals.insert(entry.removal().id());
+  }
+  const auto is_visible = [&](const pb::Inode& record, bool is_parent_hidden) -> Result<bool> {
+    // The caller's trash has this directory's own entry, with its name.
+    if (record.link_count() == 0 &&
+        (check.is_owner(record) || own_removals.contains(record.last_removal().removal_id())))
+      return true;
+    if (is_parent_hidden) return false;
+    // The owner of a directory could change its mode.
     const auto parent = records.find(record.parent());
     if (sees_all || parent == records.end() || check.is_owner(parent->second)) return true;
     const Status access = check.check_access(record.parent(), X_OK);

@@ -109,7 +109,7 @@ Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offse
   auto cookie = static_cast<uint64_t>(offset);
   if (cookie < kDotDotCookie) {
     request.mount.directory_pages.erase_page(info->fh);
-    request.mount.removals.record_listing(inode, Clock::now(),
+    request.mount.removals.record_listing(inode, request.caller.pid, Clock::now(),
                                           [&] { return describe_removal(request).id(); });
     const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
     if (directory.updates_atime) request.mount.access_times.record_access(record);

@@ -135,6 +135,9 @@ Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest comma
   };
   RemovalTracker& removals = request.mount.removals;
   const InodeId directory = command.directory();
+  const auto is_own_thread = [&](pid_t thread) {
+    return thread == request.caller.pid || request.inspector.shares_process_with(thread);
+  };
   uint64_t removal_id = 0;
   InodeId removed_inode = 0;
   const auto complete_change = [&](pb::RemoveRequest& change,
@@ -147,7 +150,7 @@ Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest comma
     removed_inode = state.entries(0).inode();
     if (removal_id == 0) return {};
     options.mutable_removal()->set_pass(
-        removals.record_removal(directory, removal_id, Clock::now()));
+        removals.record_removal(directory, removal_id, Clock::now(), is_own_thread));
     options.set_content_pass(removals.find_pass(removed_inode, removal_id));
     return {};
   };
@@ -155,7 +158,7 @@ Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest comma
                                           make_authorizer<pb::RemoveRequest>(request, check_change),
                                           complete_change);
   if (removal_id == 0) return reply;
-  removals.record_removal(directory, removal_id, Clock::now());
+  removals.record_removal(directory, removal_id, Clock::now(), is_own_thread);
   if (reply) removals.erase_directory(removed_inode);
   return reply;
 }

@@ -2,55 +2,72 @@
 
 #include <algorithm>
 
-#include "common/hash.h"
-
 namespace exnode::mount {
 
-std::atomic<InodeId>& RemovalTracker::get_listing_slot(InodeId directory) {
-  return listed_directories_[mix_bits(directory) % listed_directories_.size()];
+template <typename Record>
+std::vector<Record>* RemovalTracker::RecentRecords<Record>::find_records(InodeId directory) {
+  if (auto node = earlier_.extract(directory)) recent_.insert(std::move(node));
+  const auto found = recent_.find(directory);
+  return found == recent_.end() ? nullptr : &found->second;
 }
 
-RemovalTracker::Passes* RemovalTracker::find_passes(InodeId directory) {
-  if (auto node = earlier_passes_.extract(directory)) recent_passes_.insert(std::move(node));
-  const auto found = recent_passes_.find(directory);
-  return found == recent_passes_.end() ? nullptr : &found->second;
+template <typename Record>
+Record& RemovalTracker::RecentRecords<Record>::add_record(InodeId directory, Record record) {
+  if (find_records(directory) == nullptr && recent_.size() >= kMaxDirectoryCount)
+    earlier_ = std::exchange(recent_, {});
+  std::vector<Record>& records = recent_[directory];
+  if (records.size() == kMaxRecordsPerDirectory) records.erase(records.begin());
+  return records.emplace_back(record);
+}
+
+template <typename Record>
+void RemovalTracker::RecentRecords<Record>::erase_directory(InodeId directory) {
+  recent_.erase(directory);
+  earlier_.erase(directory);
+}
+
+RemovalTracker::Pass* RemovalTracker::find_record(InodeId directory, uint64_t removal_id) {
+  auto* passes = passes_.find_records(directory);
+  if (passes == nullptr) return nullptr;
+  const auto pass = std::ranges::find(*passes, removal_id, &Pass::removal_id);
+  return pass == passes->end() ? nullptr : &*pass;
 }
 
 void RemovalTracker::record_addition(InodeId directory) {
-  get_listing_slot(directory).compare_exchange_strong(directory, 0);
+  const std::lock_guard lock(mutex_);
+  listing_threads_.erase_directory(directory);
+  if (auto* passes = passes_.find_records(directory)) {
+    for (Pass& pass : *passes) pass.can_continue = false;
+  }
 }
 
-void RemovalTracker::record_listing(InodeId directory, TimePoint now,
+void RemovalTracker::record_listing(InodeId directory, pid_t thread, TimePoint now,
                                     absl::FunctionRef<uint64_t()> get_removal_id) {
-  const bool has_no_addition = get_listing_slot(directory).exchange(directory) == directory;
   std::unique_lock lock(mutex_);
-  if (find_passes(directory) == nullptr) return;
+  if (auto* threads = listing_threads_.find_records(directory)) std::erase(*threads, thread);
+  listing_threads_.add_record(directory, thread);
+  if (passes_.find_records(directory) == nullptr) return;
   lock.unlock();
   const uint64_t removal_id = get_removal_id();
   lock.lock();
-  Passes* passes = find_passes(directory);
+  auto* passes = passes_.find_records(directory);
   if (passes == nullptr) return;
   std::erase_if(*passes, [&](const Pass& pass) {
     return pass.removal_id == removal_id &&
-           !(pass.follows_listing && has_no_addition && now - pass.removal_time < kMaxListingDelay);
+           !(pass.can_continue && now - pass.removal_time < kMaxListingDelay);
   });
-  if (passes->empty()) recent_passes_.erase(directory);
+  if (passes->empty()) passes_.erase_directory(directory);
 }
 
-uint64_t RemovalTracker::record_removal(InodeId directory, uint64_t removal_id, TimePoint now) {
+uint64_t RemovalTracker::record_removal(InodeId directory, uint64_t removal_id, TimePoint now,
+                                        absl::FunctionRef<bool(pid_t)> is_own_thread) {
   const std::lock_guard lock(mutex_);
-  Passes* passes = find_passes(directory);
-  if (passes == nullptr) {
-    if (recent_passes_.size() >= kMaxDirectoryCount)
-      earlier_passes_ = std::exchange(recent_passes_, {});
-    passes = &recent_passes_[directory];
-  }
-  auto pass = std::ranges::find(*passes, removal_id, &Pass::removal_id);
-  if (pass == passes->end()) {
-    if (passes->size() == kMaxPassesPerDirectory)
-      passes->erase(std::ranges::min_element(*passes, {}, &Pass::removal_time));
-    pass = passes->insert(
-        passes->end(), {removal_id, ++last_pass_number_, get_listing_slot(directory) == directory});
+  Pass* pass = find_record(directory, removal_id);
+  if (pass == nullptr) {
+    const auto* threads = listing_threads_.find_records(directory);
+    const bool follows_listing =
+        threads != nullptr && std::any_of(threads->rbegin(), threads->rend(), is_own_thread);
+    pass = &passes_.add_record(directory, {removal_id, ++last_pass_number_, follows_listing});
   }
   pass->removal_time = now;
   return pass->number;
@@ -58,16 +75,14 @@ uint64_t RemovalTracker::record_removal(InodeId directory, uint64_t removal_id, 
 
 uint64_t RemovalTracker::find_pass(InodeId directory, uint64_t removal_id) {
   const std::lock_guard lock(mutex_);
-  const Passes* passes = find_passes(directory);
-  if (passes == nullptr) return 0;
-  const auto pass = std::ranges::find(*passes, removal_id, &Pass::removal_id);
-  return pass == passes->end() ? 0 : pass->number;
+  const Pass* pass = find_record(directory, removal_id);
+  return pass == nullptr ? 0 : pass->number;
 }
 
 void RemovalTracker::erase_directory(InodeId directory) {
   const std::lock_guard lock(mutex_);
-  recent_passes_.erase(directory);
-  earlier_passes_.erase(directory);
+  passes_.erase_directory(directory);
+  listing_threads_.erase_directory(directory);
 }
 
 }  // namespace exnode::mount

@@ -2,9 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
+#include <sys/types.h>
 
-#include <array>
-#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -19,18 +18,20 @@ namespace exnode::mount {
 class RemovalTracker {
  public:
   /// Some programs list a directory again after each batch of names. Such a listing continues the
-  /// pass if it follows within this time, and the directory has gained no name since the last one.
-  static constexpr Duration kMaxListingDelay = 1s;
-  /// A pass is forgotten after removals in this many other directories that still exist.
+  /// pass if it follows within this time, and the directory has gained no name since the listing of
+  /// that process before the pass.
+  static constexpr Duration kMaxListingDelay = 5s;
+  /// A pass or listing is forgotten after those of this many other directories that still exist.
   static constexpr size_t kMaxDirectoryCount = 32768;
-  static constexpr size_t kMaxPassesPerDirectory = 64;
+  static constexpr size_t kMaxRecordsPerDirectory = 64;
 
   void record_addition(InodeId directory);
   /// `get_removal_id` identifies the listing process, and runs only if a pass may end.
-  void record_listing(InodeId directory, TimePoint now,
+  void record_listing(InodeId directory, pid_t thread, TimePoint now,
                       absl::FunctionRef<uint64_t()> get_removal_id);
   /// Returns the nonzero number of the pass. Call it before and after each removal.
-  uint64_t record_removal(InodeId directory, uint64_t removal_id, TimePoint now);
+  uint64_t record_removal(InodeId directory, uint64_t removal_id, TimePoint now,
+                          absl::FunctionRef<bool(pid_t)> is_own_thread);
   /// Returns 0 if the process has removed no name of `directory` since it has listed that.
   uint64_t find_pass(InodeId directory, uint64_t removal_id);
   void erase_directory(InodeId directory);
@@ -39,20 +40,30 @@ class RemovalTracker {
   struct Pass {
     uint64_t removal_id;
     uint64_t number;
-    bool follows_listing;
+    bool can_continue;
     TimePoint removal_time;
   };
-  using Passes = std::vector<Pass>;
 
-  std::atomic<InodeId>& get_listing_slot(InodeId directory);
-  Passes* find_passes(InodeId directory);
+  /// Holds the records of the directories that were used last.
+  template <typename Record>
+  class RecentRecords {
+   public:
+    std::vector<Record>* find_records(InodeId directory);
+    /// Drops the directory's oldest record if it has too many.
+    Record& add_record(InodeId directory, Record record);
+    void erase_directory(InodeId directory);
 
-  /// Directories that have gained no name since a listing. A collision displaces one.
-  std::array<std::atomic<InodeId>, 4096> listed_directories_{};
+   private:
+    absl::flat_hash_map<InodeId, std::vector<Record>> recent_;
+    absl::flat_hash_map<InodeId, std::vector<Record>> earlier_;
+  };
+
+  Pass* find_record(InodeId directory, uint64_t removal_id);
+
   std::mutex mutex_;
   uint64_t last_pass_number_ = 0;
-  absl::flat_hash_map<InodeId, Passes> recent_passes_;
-  absl::flat_hash_map<InodeId, Passes> earlier_passes_;
+  RecentRecords<Pass> passes_;
+  RecentRecords<pid_t> listing_threads_;  ///< Since the directory's last addition.
 };
 
 }  // namespace exnode::mount

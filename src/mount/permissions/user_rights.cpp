@@ -53,7 +53,9 @@ client::CallOptions make_user_call_options(Request& request, const op::Descripto
   }
   if (operation.kind == op::Kind::kQuery) {
     std::vector<gid_t> groups(NGROUPS_MAX);
-    const int count = fuse_req_getgroups(request.get_fuse_request(), NGROUPS_MAX, groups.data());
+    const int count = request.is_squashed ? 0
+                                          : fuse_req_getgroups(request.get_fuse_request(),
+                                                               NGROUPS_MAX, groups.data());
     rights.mutable_groups()->Add(groups.begin(), groups.begin() + std::max(count, 0));
     rights.add_groups(request.caller.gid);
   }

@@ -1,0 +1,39 @@
+"""NT1, NT2: the directory into which `snapshot restore` writes."""
+
+import os
+
+import pytest
+
+from support import USER_ID, create_directory, format_result, make_depot_option, run_command
+
+
+def create_cluster(cluster):
+    cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(3))
+    return cluster.mounts[0]
+
+
+@pytest.mark.parametrize("later_script", [
+    pytest.param("rm -r work; ln -s ../system work", id="replaced_by_link"),
+    pytest.param("rm work/job", id="control")])
+def test_restore_follows_no_later_link(cluster, later_script):
+    """NT1: a user cannot redirect root's restore into a directory that only root may write."""
+    root = create_cluster(cluster)
+    home, system = create_directory(root / "home", USER_ID), create_directory(root / "system")
+    run_command("sh", "-ec", "mkdir work; echo content > work/job", user=USER_ID, cwd=home)
+    cluster.run_exnode("snapshot", "create", "daily")
+    run_command("sh", "-ec", later_script, user=USER_ID, cwd=home)
+    result = cluster.run_exnode("snapshot", "restore", "daily", home / "work/job", check=False)
+    assert os.listdir(system) == [], format_result(result)
+
+
+@pytest.mark.parametrize("flag", [pytest.param("+a", id="append_only"),
+                                  pytest.param("-a", id="control")])
+def test_restore_into_append_only_directory(cluster, flag):
+    """NT2: a directory that accepts new names gets the copy, and no irremovable partial name."""
+    logs = create_directory(create_cluster(cluster) / "logs")
+    (logs / "audit").write_text("content")
+    cluster.run_exnode("snapshot", "create", "daily")
+    run_command("chattr", flag, logs)
+    result = cluster.run_exnode("snapshot", "restore", "daily", logs / "audit", "--to",
+                                logs / "audit.old", check=False)
+    assert sorted(os.listdir(logs)) == ["audit", "audit.old"], format_result(result)
