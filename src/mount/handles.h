@@ -209,16 +209,17 @@ class HandleTable {
     }
     return nullptr;
   }
-  /// For syncfs. Fails if a writable handle of `user` was open at a loss: once, and for as long as
-  /// that handle is open and has received no error.
-  Status report_user_losses(uid_t user) {
+  /// For syncfs. Fails if a writable handle of `user` was open at a loss: until a call with
+  /// `is_report`, and while that handle is open and has received no error.
+  Status check_user_losses(uid_t user, bool is_report) {
     const std::lock_guard lock(mutex_);
-    const auto closed_loss = closed_losses_.extract(user);
-    Status status = closed_loss ? closed_loss.mapped() : Status();
+    const auto closed_loss = closed_losses_.find(user);
+    Status status = closed_loss != closed_losses_.end() ? closed_loss->second : Status();
+    if (is_report) closed_losses_.erase(user);
     for (const auto& [inode, file] : files_) {
       if (file->user != user || !file->access.can_write) continue;
-      const uint64_t known_count =
-          std::exchange(file->syncfs_loss_count, file->contents->get_loss_count());
+      const uint64_t known_count = file->syncfs_loss_count;
+      if (is_report) file->syncfs_loss_count = file->contents->get_loss_count();
       if (status)
         status = file->contents->check_losses(file->contents->has_pending_loss() ? 0 : known_count);
     }
@@ -245,7 +246,7 @@ class HandleTable {
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Handle>> handles_;
   absl::btree_set<std::pair<InodeId, const OpenFile*>> files_;
-  absl::flat_hash_map<uid_t, Status> closed_losses_;  ///< For report_user_losses.
+  absl::flat_hash_map<uid_t, Status> closed_losses_;  ///< For check_user_losses.
 };
 
 template <typename Type>

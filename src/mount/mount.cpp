@@ -178,7 +178,8 @@ class Mount final : public Daemon {
       return threads;
     };
     state_->self_client.set_identity({std::filesystem::absolute(config_.mount_point), root.st_dev,
-                                      fuse_session_fd(session_.get()), list_opening_threads});
+                                      fuse_session_fd(session_.get()), list_opening_threads,
+                                      std::ranges::count(config_.restrictions, "ro") == 0});
     const KernelFeatures features = state_->kernel_features.get_future().get();
     TRY(features.check_requirements());
     if (!features.has_shared_mappings) {

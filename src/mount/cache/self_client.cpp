@@ -62,9 +62,10 @@ Result<MountIdentity> SelfClient::get_identity() {
 
 Result<OwnRoot> SelfClient::open_root() { return open_own_root(TRY(get_identity())); }
 
-Result<OwnFile> SelfClient::find_file(InodeId file) {
-  auto root = open_root();
-  if (!root) return open_through_descriptor(TRY(get_identity()), file);
+Result<OwnFile> SelfClient::find_file(InodeId file, bool needs_new_mount) {
+  const MountIdentity identity = TRY(get_identity());
+  auto root = open_own_root(identity, needs_new_mount);
+  if (!root) return open_through_descriptor(identity, file);
   return OwnFile{root->path / index_name_ / std::to_string(file), std::move(root->detached_mount)};
 }
 
@@ -120,11 +121,15 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
       posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
       posix_acl_xattr_entry entry{.e_tag = ACL_OTHER};
     } const acl;
-    if (const auto target = find_file(file)) {
+    // A read-only mount refuses the call before the lock.
+    for (const bool needs_new_mount : {false, true}) {
+      const auto target = find_file(file, needs_new_mount);
+      if (!target) break;
       const auto set_attribute =
           target->is_proc_link ? setxattr : lsetxattr;  // It may be a symlink.
       // NOLINTNEXTLINE(*-data-usage)
       set_attribute(target->path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);
+      if (errno != EROFS || !get_identity().value_or(MountIdentity()).is_writable) break;
     }
     done();
   });

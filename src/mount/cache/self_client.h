@@ -81,7 +81,7 @@ class SelfClient {
   void prepare_thread();
   Result<MountIdentity> get_identity();
   Result<OwnRoot> open_root();
-  Result<OwnFile> find_file(InodeId file);
+  Result<OwnFile> find_file(InodeId file, bool needs_new_mount = false);
   Result<FileDescriptor> open_inode(InodeId file);
   std::optional<struct stat> read_cached_attributes(const Path& path);
   /// As a walk of the index path of `file`, but with a GETATTR, which needs no root.

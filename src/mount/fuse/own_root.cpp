@@ -18,10 +18,11 @@ std::filesystem::path get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/thread-self/fd/{}", descriptor.get());
 }
 
-bool is_on_device(const std::filesystem::path& path, dev_t device) {
+/// A subdirectory can be bound over the mount point.
+bool is_own_root(const std::filesystem::path& path, dev_t device) {
   struct stat status{};
   return fstatat(AT_FDCWD, path.c_str(), &status, AT_STATX_DONT_SYNC) == 0 &&
-         status.st_dev == device;
+         status.st_dev == device && status.st_ino == kRootInode;
 }
 
 /// fuse_get_tree (fs/fuse/inode.c) finds the existing superblock by its block device or connection.
@@ -64,8 +65,8 @@ std::vector<pid_t> list_possible_holders(const MountIdentity& identity, InodeId 
 
 }  // namespace
 
-Result<OwnRoot> open_own_root(const MountIdentity& identity) {
-  if (is_on_device(identity.mount_point, identity.device)) {
+Result<OwnRoot> open_own_root(const MountIdentity& identity, bool needs_new_mount) {
+  if (!needs_new_mount && is_own_root(identity.mount_point, identity.device)) {
     return OwnRoot{identity.mount_point, FileDescriptor()};
   }
   FileDescriptor root = TRY(mount_superblock(identity));

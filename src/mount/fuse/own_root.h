@@ -18,6 +18,7 @@ struct MountIdentity {
   int channel = -1;  ///< The main thread's descriptor of /dev/fuse.
   /// Returns the threads that have opened the present handles of a regular file.
   std::function<std::vector<pid_t>(InodeId)> list_opening_threads;
+  bool is_writable = false;  ///< The superblock, when it was mounted.
 };
 
 struct OwnRoot {
@@ -26,8 +27,9 @@ struct OwnRoot {
 };
 
 /// Returns the root directory. After a rename above the mount point, a lazy unmount, or an unmount
-/// that leaves a bind mount, this mounts the file system again, which only root may do.
-Result<OwnRoot> open_own_root(const MountIdentity& identity);
+/// that leaves a bind mount, this mounts the file system again, which only root may do. So it does
+/// with `needs_new_mount`, since the mount point can be read-only.
+Result<OwnRoot> open_own_root(const MountIdentity& identity, bool needs_new_mount = false);
 
 struct OwnFile {
   std::filesystem::path path;  ///< Valid on the calling thread.

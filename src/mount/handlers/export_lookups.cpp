@@ -16,6 +16,16 @@ Result<pb::Inode> get_linked_record(Request& request, InodeId inode) {
   return record;
 }
 
+/// After "..", reconnect_one (fs/exportfs/expfs.c) searches that parent for `directory`. If another
+/// mount has moved it meanwhile, the call fails unless a path walk has connected its dentry.
+void connect_directory(Request& request, InodeId directory) {
+  constexpr int kMaxAttemptCount = 8;
+  const TimePoint deadline = Clock::now() + SelfClient::kWalkTimeout;
+  for (int attempt = 0; attempt < kMaxAttemptCount && Clock::now() < deadline; ++attempt) {
+    if (request.mount.synchronizer.walk_to_directory(directory, request.get_stop_token())) return;
+  }
+}
+
 }  // namespace
 
 Status handle_export_lookup(Request& request, InodeId inode, std::string_view name) {
@@ -25,6 +35,7 @@ Status handle_export_lookup(Request& request, InodeId inode, std::string_view na
   pb::Inode record = TRY(get_linked_record(request, inode));
   std::optional<DirectoryNodes::Choice> choice;
   if (name == "..") {
+    connect_directory(request, inode);
     record = TRY(get_linked_record(request, record.parent()));
     choice = {mount.directory_nodes.acquire_parent_node(record.id())};
   } else if (S_ISDIR(record.mode()) && inode != kRootInode) {

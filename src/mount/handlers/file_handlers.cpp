@@ -206,10 +206,11 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   const client::FileRange range{static_cast<uint64_t>(offset), offset + size};
   const PageCache::Hold fill = fills_pages ? start_fill(mount, inode, range) : nullptr;
   const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
-  if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
+  const bool updates_atime = (info->flags & O_NOATIME) == 0;  // fcntl can change the flag.
+  if (updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
     mount.access_times.record_access(record);
   }
-  if (fills_pages && file.updates_atime) mount.access_times.record_page_fill(inode);
+  if (fills_pages && updates_atime) mount.access_times.record_page_fill(inode);
   options.bypasses_cache |= file.uses_page_cache && size > kMaxTwiceCachedLength;
   const BufferList bytes =
       TRY(fills_pages ? read_pages(request, file, range, options)

@@ -23,19 +23,18 @@ Status write_back_stores(MountState& mount, const std::stop_token& stop_token) {
 }
 
 Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
-  // sync and umount discard the result.
+  // Other calls discard the result, such as sync, umount and a remount.
   const auto is_result_ignored = [&] {
     const auto& call = request.inspector.get_current_call();
-    return (call && (call->number == SYS_sync || call->number == SYS_umount2)) ||
-           request.inspector.is_terminating();
+    return (call && call->number != SYS_syncfs) || request.inspector.is_terminating();
   };
   request.mount.append_buffer.store_returned_records();
   TRY(write_back_stores(request.mount, request.get_stop_token()));
   Status status = request.mount.file_io->flush_all(request.get_stop_token(),
                                                    {.is_result_ignored = is_result_ignored});
-  if (is_result_ignored()) return status;
   // Linux tells each descriptor that was open at a loss, but this request names none.
-  Status user_status = request.mount.handles.report_user_losses(request.caller.uid);
+  Status user_status = request.mount.handles.check_user_losses(request.caller.uid,
+                                                               /*is_report=*/!is_result_ignored());
   return status ? user_status : status;
 }
 

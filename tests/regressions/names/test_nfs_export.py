@@ -9,8 +9,8 @@ import time
 import pytest
 
 from names.nfs_export import CHANGE_ATTRIBUTE, NfsClient, capture_result, run_nfs_server
-from support import (check_precondition, create_directory, known_bug, libc, make_depot_option,
-                     run_command, start_workers)
+from support import (check_precondition, create_directory, libc, make_depot_option, run_command,
+                     start_workers)
 
 MS_NOSUID, MS_NODEV, MS_REMOUNT = 2, 4, 32
 
@@ -59,7 +59,6 @@ def test_export_shows_file_that_rsync_replaced(cluster, rsync_options):
         assert capture_result(read_file) == b"new version"
 
 
-@known_bug("CL3", is_race=True)
 @pytest.mark.parametrize("renaming_mount_index", [pytest.param(1, id="other_mount"),
                                                   pytest.param(0, id="control")])
 def test_directory_handle_is_valid_during_renames(cluster, renaming_mount_index):
