@@ -19,7 +19,7 @@ Result<pb::Inode> get_linked_record(Request& request, InodeId inode) {
 /// After "..", reconnect_one (fs/exportfs/expfs.c) searches that parent for `directory`. If another
 /// mount has moved it meanwhile, the call fails unless a path walk has connected its dentry.
 void connect_directory(Request& request, InodeId directory) {
-  constexpr int kMaxAttemptCount = 8;
+  constexpr int kMaxAttemptCount = 32;
   const TimePoint deadline = Clock::now() + SelfClient::kWalkTimeout;
   for (int attempt = 0; attempt < kMaxAttemptCount && Clock::now() < deadline; ++attempt) {
     if (request.mount.synchronizer.walk_to_directory(directory, request.get_stop_token())) return;
