@@ -214,11 +214,14 @@ class Mount final : public Daemon {
   }
 
   /// A call that has looked a file up must still find it after the delays of its later requests.
-  void keep_delayed_inode(NodeId node, Duration delay) {
+  /// Returns false once the mount stops.
+  bool keep_delayed_inode(NodeId node, Duration delay) {
     constexpr Duration kNextRequestDelay = 1s;
-    if (!state_->open_inodes.add_reference(node)) return;
-    state_->timers.post_after(delay + kNextRequestDelay,
-                              [this, node] { state_->open_inodes.release(node); });
+    if (state_->open_inodes.add_reference(node)) {
+      state_->timers.post_after(delay + kNextRequestDelay,
+                                [this, node] { state_->open_inodes.release(node); });
+    }
+    return !state_->shutdown.stop_requested();
   }
 
   /// A bind mount keeps the session alive after an unmount, and a successor may have the path.

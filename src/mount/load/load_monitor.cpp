@@ -21,6 +21,16 @@ uint64_t get_requested_bytes(const fuse_in_header& header) {
   return 0;
 }
 
+/// Returns false for the fill or write-back of a page, which has no lock owner.
+bool is_direct_transfer(const fuse_in_header& header) {
+  if (header.opcode == FUSE_READ)
+    return (reinterpret_cast<const fuse_read_in*>(&header + 1)->read_flags & FUSE_READ_LOCKOWNER) !=
+           0;
+  return header.opcode == FUSE_WRITE &&
+         (reinterpret_cast<const fuse_write_in*>(&header + 1)->write_flags &
+          FUSE_WRITE_LOCKOWNER) != 0;
+}
+
 }  // namespace
 
 std::string parse_job_id(std::string_view environment) {
@@ -52,18 +62,35 @@ LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& he
     const auto& copy = *reinterpret_cast<const fuse_copy_file_range_in*>(&header + 1);
     admitted_copy_length_ = std::min(copy.len, kMaxLimitedCopyLength);
   }
+  is_direct_transfer_ = thread_ != 0 && is_direct_transfer(header);
   // A copied byte is read and written.
   admit_call(call, call.byte_count + 2 * admitted_copy_length_);
 }
 
 void LoadMonitor::CallScope::admit_call(Call& call, uint64_t byte_count) {
-  const auto delay = monitor_.throttle_->acquire_tokens(call.user, byte_count, start_time_);
+  UserThrottle& throttle = *monitor_.throttle_;
+  // Only asynchronous transfers overlap, and those hold no kernel lock while they wait.
+  const bool is_counted = is_direct_transfer_ && throttle.has_limit(call.user);
+  const int transfer_count = is_counted ? monitor_.count_delayed_transfers(thread_, 1) : 1;
+  const auto delay = throttle.acquire_tokens(call.user, byte_count, start_time_,
+                                             transfer_count * UserThrottle::kMaxDelay);
   call.exceeds_operation_limit = delay.for_operations > Duration::zero();
   call.exceeds_byte_limit = delay.for_bytes > Duration::zero();
-  const Duration duration = std::max(delay.for_operations, delay.for_bytes);
-  if (duration <= Duration::zero()) return;
-  monitor_.observe_delay_(node_, duration);
-  std::this_thread::sleep_for(duration);
+  for (Duration remainder = std::max(delay.for_operations, delay.for_bytes);
+       remainder > Duration::zero() && throttle.has_limit(call.user);
+       remainder -= UserThrottle::kMaxDelay) {
+    const Duration duration = std::min(remainder, UserThrottle::kMaxDelay);
+    if (!monitor_.observe_delay_(node_, duration)) break;
+    std::this_thread::sleep_for(duration);
+  }
+  if (is_counted) monitor_.count_delayed_transfers(thread_, -1);
+}
+
+int LoadMonitor::count_delayed_transfers(pid_t thread, int change) {
+  const std::lock_guard lock(mutex_);
+  const int count = delayed_transfer_counts_[thread] += change;
+  if (count == 0) delayed_transfer_counts_.erase(thread);
+  return count;
 }
 
 LoadMonitor::CallScope::~CallScope() {

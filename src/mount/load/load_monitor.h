@@ -40,13 +40,15 @@ class LoadMonitor {
     const uid_t user_;
     const pid_t thread_;
     const uint64_t node_;
+    bool is_direct_transfer_ = false;
     std::optional<Call> call_;
     TimePoint start_time_;
     size_t admitted_copy_length_ = 0;  ///< Nonzero for a copy under a bandwidth limit.
   };
 
-  /// Called with the node of a request before it waits for the given time.
-  using DelayObserver = std::function<void(uint64_t, Duration)>;
+  /// Called with the node of a request before it waits for the given time. Returns false if the
+  /// request must not wait.
+  using DelayObserver = std::function<bool(uint64_t, Duration)>;
 
   LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,
               const std::filesystem::path& mount_point, DelayObserver observe_delay);
@@ -57,11 +59,15 @@ class LoadMonitor {
 
   void look_up_job(uid_t user, pid_t thread);
   void send_report();
+  /// Adds `change` to the delayed transfers of `thread`, and returns the new count.
+  int count_delayed_transfers(pid_t thread, int change);
 
   client::MetaClient& meta_;
   const DelayObserver observe_delay_;
   pb::MountDescription description_;
   LoadCounters counters_;
+  std::mutex mutex_;
+  absl::flat_hash_map<pid_t, int> delayed_transfer_counts_;
   /// A reply to a report may outlive the monitor.
   const std::shared_ptr<UserThrottle> throttle_ = std::make_shared<UserThrottle>();
   TimePoint sample_time_ = Clock::now();

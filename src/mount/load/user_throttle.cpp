@@ -8,10 +8,10 @@ Duration UserThrottle::Bucket::get_refill_duration(uint64_t count) const {
   return seconds < kMaxDelay ? duration_cast<Duration>(seconds) : kMaxDelay;
 }
 
-Duration UserThrottle::Bucket::acquire_tokens(uint64_t count, TimePoint now) {
+Duration UserThrottle::Bucket::acquire_tokens(uint64_t count, TimePoint now, Duration max_delay) {
   if (rate <= 0 || count == 0) return {};
-  const TimePoint start_time = std::clamp(refill_time, now - kBurstDuration, now + kMaxDelay);
-  refill_time = start_time + get_refill_duration(count);
+  const TimePoint start_time = std::clamp(refill_time, now - kBurstDuration, now + max_delay);
+  refill_time = std::max(refill_time, start_time + get_refill_duration(count));
   return std::max<Duration>(start_time - now, {});
 }
 
@@ -27,6 +27,7 @@ void UserThrottle::set_limits(const pb::UserLimits& limits) {
 }
 
 bool UserThrottle::has_limit(uid_t user) const {
+  if (!has_limits_) return false;
   const std::lock_guard lock(mutex_);
   return users_.contains(user);
 }
@@ -38,13 +39,14 @@ bool UserThrottle::has_byte_limit(uid_t user) const {
   return buckets != users_.end() && buckets->second.bytes.rate > 0;
 }
 
-UserThrottle::Delay UserThrottle::acquire_tokens(uid_t user, uint64_t byte_count, TimePoint now) {
+UserThrottle::Delay UserThrottle::acquire_tokens(uid_t user, uint64_t byte_count, TimePoint now,
+                                                 Duration max_delay) {
   if (!has_limits_) return {};
   const std::lock_guard lock(mutex_);
   const auto buckets = users_.find(user);
   if (buckets == users_.end()) return {};
-  return {buckets->second.operations.acquire_tokens(1, now),
-          buckets->second.bytes.acquire_tokens(byte_count, now)};
+  return {buckets->second.operations.acquire_tokens(1, now, max_delay),
+          buckets->second.bytes.acquire_tokens(byte_count, now, max_delay)};
 }
 
 void UserThrottle::return_bytes(uid_t user, uint64_t byte_count) {

@@ -28,13 +28,15 @@ class UserThrottle {
   bool has_limit(uid_t user) const;
   bool has_byte_limit(uid_t user) const;
   /// Takes the tokens of one operation, and returns how long it must wait for earlier operations.
-  Delay acquire_tokens(uid_t user, uint64_t byte_count, TimePoint now);
+  /// Debt beyond `max_delay` is forgiven.
+  Delay acquire_tokens(uid_t user, uint64_t byte_count, TimePoint now,
+                       Duration max_delay = kMaxDelay);
   /// For a read that was shorter than its request.
   void return_bytes(uid_t user, uint64_t byte_count);
 
  private:
   struct Bucket {
-    Duration acquire_tokens(uint64_t count, TimePoint now);
+    Duration acquire_tokens(uint64_t count, TimePoint now, Duration max_delay);
     Duration get_refill_duration(uint64_t count) const;
 
     double rate = 0;

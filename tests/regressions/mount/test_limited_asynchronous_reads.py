@@ -5,12 +5,11 @@ import json
 import pytest
 
 from credentials import SMALL_CLUSTER
-from support import MIB, USER_ID, create_file, known_bug, run_command
+from support import MIB, USER_ID, create_file, run_command
 
 LIMIT_BYTES_PER_SECOND = 4_000_000
 
 
-@known_bug("PM5")
 @pytest.mark.parametrize("engine, queue_depth", [("libaio", 64), ("io_uring", 64),
                                                  pytest.param("libaio", 1, id="control")])
 def test_limit_bounds_one_thread(cluster, engine, queue_depth):
