@@ -11,8 +11,11 @@ restore exited with 0 and left files that gave `EIO`. A fourth test had an intac
 | Write the marker before every release | It would also refuse old copies of the archive, but costs two syncs for each shard and replica every 0.5 s, on the apply thread |
 | Store the marks in `BackupState`, and write the files whenever that record changes | Chosen. It costs no sync in normal operation |
 
-A file only ever takes a later mark, so a start on old metadata cannot erase one. Marks are ordered by generation first, because a restore repeats command indexes
-that a lost history with a forced recovery has passed.
+A file only ever takes a later mark, so a start on old metadata cannot erase one.
+
+The first version ordered marks and restore points by generation and command index. That was wrong across histories, in both directions: a restore adds 2^40 to the index (NB9), and lowers
+the generation (NB8). Clocks alone would be wrong within one history, whenever a leader's or the archiver's is. So indexes decide if the restore point is known to be of the mark's history, and clocks
+only otherwise. A mark's time is never before the last acknowledged restore point's, whatever the leader's clock says. An operator's change of history takes longer than clocks usually differ.
 
 ## An accepted rollback
 
@@ -29,5 +32,5 @@ leader is elected, and then the rollback is accepted.
 | Count lost depots against the smallest parity | A room's outage, or one policy with a single copy, would mark an intact backup |
 | Count the lost fragments of each segment | Chosen. It needs the segment and its parity in the record of a held allocation |
 
-The loss mark is separate from the release mark, because a lost depot may return. It errs toward `outdated` for a segment that was written after the restore point, and for a
-fragment that was held before format version 5, which counts as the only copy.
+The loss mark is separate from the release mark, because a lost depot may return. It errs toward `outdated` for a segment that was written after the restore point, for a
+minority of depots that is only silent, and for fragments that were held before format version 5, which count as parts of every segment.

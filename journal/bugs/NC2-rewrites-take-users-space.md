@@ -7,7 +7,7 @@
 **Cause:** A migrator excluded the depots that had refused a rebuild for lack of space. Placement then failed as unsatisfiable, which had whole
 segments rewritten in the recovery class.
 
-**Fix:** A placement that fails only because of a migrator's exclusions counts as a lack of space. A segment that is neither endangered nor damaged is
-rewritten only while migration has space.
+**Fix:** The migrator repeats such a request without its exclusions. (Answering `kNoSpace` on the shard also worked, but left a fragment whose only
+target is slow without any rebuild.) A segment that is neither endangered nor damaged is rewritten only while migration has space.
 
 **Test:** `tests/regressions/data/test_rewrite_after_failed_rebuild.py`.

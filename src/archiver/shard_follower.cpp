@@ -68,6 +68,7 @@ Status ShardFollower::read_to_cut(uint64_t cut_number) {
     return make_error(ErrorCode::kConflict, "the change log lacks cut {}", cut_number);
   *files_.mutable_cut_position() = reply.cut_position();
   files_.set_cut_command_index(reply.cut_command_index());
+  *files_.mutable_mark_times_ns() = reply.mark_times_ns();
   outdated_cause_ = reply.outdated_cause();
   return flush_buffer(1);
 }

@@ -39,6 +39,7 @@ BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_co
     backup.has_restore_point &= state.restore_point_time_ns() != 0;
     backup.age = std::max(backup.age, op::get_backup_age(state, status->time_ns()));
     if (backup.outdated_cause.empty()) backup.outdated_cause = escape_text(state.outdated_cause());
+    backup.has_unsaved_mark |= status->has_unsaved_mark();
     backup.held_bytes += status->held_bytes();
     backup.unarchived_bytes += status->unarchived_bytes();
   }
@@ -66,6 +67,11 @@ Json convert_backup(const BackupHealth& backup) {
 }
 
 std::optional<Diagnosis> diagnose_backup(const BackupHealth& backup) {
+  if (backup.has_unsaved_mark) {
+    return Diagnosis{
+        "no space is freed, because a metadata node cannot record that the backup is outdated",
+        "Make its credentials_dir writable; its log names the file."};
+  }
   if (backup.archiver_name.empty()) {
     if (!backup.lacks_archiver) return std::nullopt;
     return Diagnosis{

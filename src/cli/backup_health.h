@@ -14,6 +14,7 @@ struct BackupHealth {
   bool is_known = true;       ///< Every shard has answered.
   bool is_declined = false;
   bool lacks_archiver = false;  ///< There is none, and no operator has declined one.
+  bool has_unsaved_mark = false;
   bool has_restore_point = true;
   Duration age{};  ///< Of the restore point, or of the attempt to store the first.
   std::string outdated_cause;

@@ -27,13 +27,19 @@ Status rotate_key(const KeyOptions& options) {
   pb::KeyRotation request;
   request.set_grace_period_ms(options.grace_period / 1ms);
   // The request only shortens a rotation in progress, whose key predates this command.
-  while (cluster->get_map().signing_key_id() <= old_key_id) {
+  const auto is_old_key_retired = [&] {
+    const pb::ClusterMap& map = cluster->get_map();
+    const bool accepts_previous_key = map.key_rotation().phase() == pb::KeyRotation::PHASE_RETIRING;
+    return map.signing_key_id() > old_key_id + (accepts_previous_key ? 1 : 0);
+  };
+  while (!is_old_key_retired()) {
     const uint64_t old_version = cluster->get_map().version();
     TRY(client.call(op::kStartKeyRotation, kRootShard, request));
     do {
       std::this_thread::sleep_for(kPollInterval);
       cluster = TRY(client.fetch_cluster());
-    } while (cluster->get_map().has_key_rotation() || cluster->get_map().version() == old_version);
+    } while (!is_old_key_retired() && (cluster->get_map().has_key_rotation() ||
+                                       cluster->get_map().version() == old_version));
   }
   fmt::print("Key {} signs all capabilities, and earlier keys are no longer accepted.\n",
              cluster->get_map().signing_key_id());

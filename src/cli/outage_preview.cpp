@@ -15,6 +15,7 @@ namespace exnode::cli {
 namespace {
 
 constexpr Duration kPreviewTimeout = 20s;
+constexpr Duration kPageTimeout = 5s;
 
 /// Metadata nodes have a room label but no host label.
 std::vector<ShardId> list_unavailable_shards(const pb::ClusterMap& map, const std::string& room) {
@@ -87,7 +88,12 @@ Result<pb::OutageAssessment> fetch_outage_assessment(mount::ControlClient& clien
        pages.pop_front()) {
     const ShardId shard = pages.front().first;
     *request.mutable_cursor() = pages.front().second;
-    const pb::OutageAssessment page = TRY(client.call(op::kAssessOutage, shard, request));
+    const auto reply = client.call(op::kAssessOutage, shard, request, kPageTimeout);
+    if (!reply && reply.error().code == ErrorCode::kTimeout) {
+      total.mutable_next_cursor();  // The counts are lower bounds.
+      continue;
+    }
+    const pb::OutageAssessment page = TRY(reply);
     total.set_affected_segments(total.affected_segments() + page.affected_segments());
     total.set_endangered_segments(total.endangered_segments() + page.endangered_segments());
     total.set_unreadable_segments(total.unreadable_segments() + page.unreadable_segments());

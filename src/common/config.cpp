@@ -141,6 +141,12 @@ Result<Config> load_config(const std::filesystem::path& path) {
 bool is_valid_address(std::string_view address) {
   const size_t colon_index = address.rfind(':');
   if (colon_index == 0 || colon_index == std::string_view::npos) return false;
+  const std::string_view host = address.substr(0, colon_index);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (!std::ranges::all_of(host, absl::ascii_isgraph) ||
+      host.find_first_of(",/") != std::string_view::npos ||
+      (!has_brackets && host.find_first_of("[]") != std::string_view::npos))
+    return false;
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(address.begin() + colon_index + 1, address.end(), port);
   return error == std::errc() && end == address.end();

@@ -109,6 +109,7 @@ struct QueryContext {
   /// A reply with lease offers waits until no client can serve an older value of this key.
   std::optional<LeaseKey> awaited_key;
   bool has_unlogged_rollback = false;     ///< See ShardLeader.
+  bool has_unsaved_backup_mark = false;   ///< See LeaderContext.
   std::optional<uint64_t> awaited_index;  ///< Set by op::kConfirmIndex.
 };
 

@@ -41,6 +41,8 @@ class LeaderContext {
   virtual bool has_foreground() const { return false; }
   /// Returns whether a rollback is proven, although the shard's format cannot log the mark yet.
   virtual bool has_unlogged_rollback() const { return false; }
+  /// Returns whether this node has failed to record in a file that the backup is outdated.
+  virtual bool has_unsaved_backup_mark() const { return false; }
   /// A simulation lowers this, so that its few files reach the segment swap.
   virtual size_t get_min_packed_file_count() const { return kMinPackedFileCount; }
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.

@@ -22,6 +22,14 @@ Result<pb::ReserveFragmentReply> reserve_fragment(const Services& services,
   for (const DepotId depot : services.depots.get_excluded_depots()) {
     request.add_excluded_depots(depot);
   }
+  auto reply =
+      services.meta.call(op::kReserveFragment, claim.shard, request, claim.get_call_options());
+  if (reply || reply.error().code != ErrorCode::kPolicyUnsatisfiable ||
+      !order.excluded_depots().empty() || request.excluded_depots().empty())
+    return reply;
+  // A depot that is slow or was full may be the only target. After this error, the shard would
+  // rewrite the whole segment.
+  request.clear_excluded_depots();
   return services.meta.call(op::kReserveFragment, claim.shard, request, claim.get_call_options());
 }
 

@@ -60,6 +60,8 @@ Result<pb::ReadChangesReply> read_changes(QueryContext& context,
         request.has_record_offset() && record.changes().size() > kMaxRecordPartSize;
     if (request.cut_number() != 0 && record.cut().number() >= request.cut_number()) {
       *reply.mutable_cut_position() = record.cut().position();
+      reply.add_mark_times_ns(state.release_mark().time_ns());
+      reply.add_mark_times_ns(state.loss_mark().time_ns());
       reply.set_cut_command_index(record.command_index());
       if (!is_state_restorable(state, record.command_index()))
         reply.set_outdated_cause(state.outdated_cause());
@@ -94,6 +96,7 @@ Result<pb::BackupStatus> get_backup_status(QueryContext& context, const pb::Empt
     (*status.mutable_held_bytes_by_tier())[tier] = byte_count;
   status.set_unarchived_bytes(get_unarchived_bytes(context.store, status.state()));
   status.set_time_ns(context.time_ns);
+  status.set_has_unsaved_mark(context.has_unsaved_backup_mark);
   pb::BackupState& state = *status.mutable_state();
   if (state.has_settings()) {
     state.set_outdated_cause(std::string(get_outdated_cause(state)));

@@ -5,8 +5,8 @@
 #include "common/metrics.h"
 #include "common/units.h"
 #include "exnode/capacity.h"
+#include "exnode/segment_health.h"
 #include "meta/backup/backup_state.h"
-#include "meta/backup/change_log.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/release_holds.h"
 
@@ -23,6 +23,15 @@ constexpr Duration kScanTimePerStep = 4 * kTickInterval;
 
 prometheus::Gauge& get_shard_gauge(const char* name, const char* help, ShardId shard) {
   return get_gauge(name, help, {{"shard", std::to_string(shard)}});
+}
+
+/// Then the metadata nodes are likelier to be cut off than the disks to be lost.
+bool has_silent_majority(const ClusterView& cluster) {
+  int balance = 0;
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (!is_retired(depot)) balance += depot.state() == pb::DEPOT_STATE_UP ? -1 : 1;
+  }
+  return balance > 0;
 }
 
 }  // namespace
@@ -62,11 +71,9 @@ void BackupService::tick() {
   age_gauge_.Set(get_seconds(age));
   outdated_gauge_.Set(!state.has_settings() || get_outdated_cause(state).empty() ? 0 : 1);
   held_bytes_gauge_.Set(static_cast<double>(total_held_bytes));
-  // A rolled-back shard frees nothing, and the archive may be newer than its restore point.
-  if (state.hold_start_index() == 0 || load_lineage(*context_.get_snapshot()).is_rolled_back())
-    return;
+  if (state.hold_start_index() == 0) return;
   start_loss_scan(state);
-  if (const auto cause = find_expiry_cause(state, age, held_bytes)) expire_backup(*cause);
+  if (const auto cause = find_expiry_cause(state, age, held_bytes)) request_expiry(*cause);
 }
 
 void BackupService::attach_archiver(const Caller& /*caller*/, pb::AttachArchiverRequest request,
@@ -130,6 +137,30 @@ std::optional<std::string> BackupService::find_expiry_cause(const pb::BackupStat
   return std::nullopt;
 }
 
+/// Depots free nothing while any shard is rolled back, and the archive may be newer than that
+/// shard.
+void BackupService::request_expiry(const std::string& cause) {
+  if (pending_call_count_ > 0 || context_.get_time() < next_expiry_time_ ||
+      load_lineage(*context_.get_snapshot()).is_rolled_back())
+    return;
+  const uint32_t shard_count = context_.get_cluster()->get_shard_count();
+  pending_call_count_ = shard_count;
+  has_found_rollback_ = false;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    context_.call_shard(
+        op::kGetRollbackState, shard, {},
+        [this, cause, time = progress_time_](const Result<pb::RollbackState>& reply) {
+          has_found_rollback_ |= reply && reply->is_rolled_back();
+          if (--pending_call_count_ > 0 || time != progress_time_) return;
+          if (has_found_rollback_) {
+            next_expiry_time_ = context_.get_time() + kStallTimeout;
+          } else {
+            expire_backup(cause);
+          }
+        });
+  }
+}
+
 void BackupService::expire_backup(const std::string& cause) {
   spdlog::error("the backup of shard {} is outdated: {}", context_.get_shard_id(), cause);
   progress_time_ = context_.get_time();
@@ -142,7 +173,8 @@ void BackupService::start_loss_scan(const pb::BackupState& state) {
   const TimePoint now = context_.get_time();
   const auto snapshot = context_.get_snapshot();
   if (loss_scan_ || now < next_scan_time_ || now - progress_time_ < kStallTimeout ||
-      state.restore_point_time_ns() == 0 ||
+      (state.restore_point_time_ns() == 0 && !state.replaces_archive()) ||
+      has_silent_majority(*context_.get_cluster()) ||
       get_format_version(*snapshot) < op::kSetBackupLoss.format_version)
     return;
   loss_scan_.emplace(*snapshot, *context_.get_cluster());
@@ -159,19 +191,16 @@ void BackupService::continue_loss_scan() {
   command.set_has_loss(loss_scan_->has_found_loss());
   loss_scan_.reset();
   const pb::BackupState state = load_backup_state(*snapshot);
-  const uint64_t cut_number = get_cut_number(*snapshot);
+  const bool is_current =
+      command.has_loss() == has_loss_mark(state) &&
+      (!command.has_loss() || state.last_cut_index() <= state.loss_mark().last_index());
   // Only depots that return withdraw the mark, and not the release of what they have lost.
-  if (state.hold_start_index() == 0 || (command.has_loss() == has_loss_mark(state) &&
-                                        (!command.has_loss() || marked_cut_number_ == cut_number)))
-    return;
+  if (is_current || state.hold_start_index() == 0) return;
   if (command.has_loss()) {
     spdlog::error("the backup of shard {} is outdated: too many of its fragments are lost",
                   context_.get_shard_id());
   }
-  context_.propose(op::kSetBackupLoss, command, pb::PRIORITY_FOREGROUND,
-                   [this, cut_number](const Result<pb::Empty>& reply) {
-                     if (reply) marked_cut_number_ = cut_number;
-                   });
+  context_.propose(op::kSetBackupLoss, command, pb::PRIORITY_FOREGROUND, [](auto) {});
 }
 
 void BackupService::trim_change_log() {

@@ -25,6 +25,7 @@ class BackupService : public LeaderService {
   /// Returns why the hold must end, if it must. `age` is that of the restore point.
   std::optional<std::string> find_expiry_cause(const pb::BackupState& state, Duration age,
                                                const HeldBytes& held_bytes) const;
+  void request_expiry(const std::string& cause);
   void expire_backup(const std::string& cause);
   void trim_change_log();
   /// Starts a LossScan if one is due.
@@ -40,8 +41,10 @@ class BackupService : public LeaderService {
   bool is_trimming_ = false;
   std::optional<LossScan> loss_scan_;
   TimePoint next_scan_time_;
-  /// The shard's cut number when this leader last logged a loss. A later cut needs a new mark.
-  std::optional<uint64_t> marked_cut_number_;
+  // Of the survey of rollbacks that precedes an expiry.
+  uint32_t pending_call_count_ = 0;
+  bool has_found_rollback_ = false;
+  TimePoint next_expiry_time_;
   prometheus::Gauge& age_gauge_;
   prometheus::Gauge& outdated_gauge_;
   prometheus::Gauge& held_bytes_gauge_;

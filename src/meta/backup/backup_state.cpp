@@ -11,6 +11,11 @@ namespace exnode::meta {
 namespace {
 
 constexpr Duration kUpgradeGracePeriod = 1h;
+constexpr Duration kMaxRoundDuration = 1min;
+constexpr const char* kLossCause =
+    "lost or damaged disks had too many fragments of one of its segments, unless they return";
+constexpr const char* kRollbackCause =
+    "an accepted rollback has freed the bytes of the lost changes";
 
 pb::Empty store_state(CommandContext& context, const pb::BackupState& state) {
   context.store.store(backup_keys::make_state_key(), state);
@@ -23,24 +28,33 @@ void start_hold(CommandContext& context, pb::BackupState& state) {
   set_release_hold(context.store, ReleaseHolder::kBackup, context.index);
 }
 
-pb::OutdatedMark make_mark(const CommandContext& context, uint64_t last_index, std::string cause) {
+pb::OutdatedMark make_mark(const CommandContext& context, const pb::BackupState& state,
+                           const pb::OutdatedMark& previous, uint64_t last_index,
+                           std::string cause) {
   pb::OutdatedMark mark;
-  mark.set_generation(load_lineage(context.store).generation());
-  mark.set_last_index(last_index);
+  mark.set_epoch_nonce(load_lineage(context.store).epoch().nonce());
+  // The archiver's clock may be ahead, and the archive a round later than its last acknowledgment.
+  const int64_t time_ns = state.restore_point_time_ns() > context.time_ns
+                              ? state.restore_point_time_ns() + kMaxRoundDuration / 1ns
+                              : context.time_ns;
+  mark.set_time_ns(std::max(time_ns, previous.time_ns() + 1));
+  mark.set_last_index(std::max(last_index, previous.last_index()));
   mark.set_cause(std::move(cause));
   return mark;
 }
 
 /// Precedes every release that the acknowledgment of a later restore point does not explain.
-void raise_release_mark(const CommandContext& context, pb::BackupState& state,
-                        pb::OutdatedMark mark) {
-  if (context.format_version >= op::kBackupMarkFormatVersion &&
-      get_mark_position(mark) > get_mark_position(state.release_mark()))
-    *state.mutable_release_mark() = std::move(mark);
+void raise_release_mark(const CommandContext& context, pb::BackupState& state, uint64_t last_index,
+                        std::string cause, uint64_t intact_index = 0) {
+  if (context.format_version < op::kBackupMarkFormatVersion) return;
+  pb::OutdatedMark& mark = *state.mutable_release_mark();
+  if (intact_index <= mark.last_index() && intact_index != mark.intact_index()) intact_index = 0;
+  mark = make_mark(context, state, mark, last_index, std::move(cause));
+  mark.set_intact_index(intact_index);
 }
 
 void end_hold(CommandContext& context, pb::BackupState& state, std::string cause) {
-  raise_release_mark(context, state, make_mark(context, context.index, std::move(cause)));
+  raise_release_mark(context, state, context.index, std::move(cause));
   state.clear_hold_start_index();
   clear_release_hold(context.store, ReleaseHolder::kBackup);
 }
@@ -74,8 +88,8 @@ void compare_archives(const CommandContext& context, pb::BackupState& state,
   const uint64_t archived_index = request.archived_command_index();
   if (archived_index == 0 || archived_index >= state.restore_point_index()) return;
   state.set_outdated_cause("its archiver was started on an older copy of the archive");
-  raise_release_mark(context, state,
-                     make_mark(context, state.restore_point_index() - 1, state.outdated_cause()));
+  raise_release_mark(context, state, state.restore_point_index() - 1, state.outdated_cause(),
+                     state.restore_point_index());
 }
 
 Result<pb::ChangeCursor> start_backup(CommandContext& context,
@@ -114,9 +128,8 @@ void acknowledge_restore_point(CommandContext& context, pb::BackupState& state,
   if (!is_state_restorable(state, record->command_index())) return;
   if (state.replaces_archive()) {
     state.clear_replaces_archive();
-    raise_release_mark(
-        context, state,
-        make_mark(context, record->command_index() - 1, "a later archive has superseded it"));
+    raise_release_mark(context, state, record->command_index() - 1,
+                       "a later archive has superseded it", record->command_index());
   }
   state.clear_outdated_cause();
   set_release_hold(context.store, ReleaseHolder::kBackup, record->command_index());
@@ -128,6 +141,8 @@ Result<pb::Empty> cut_backup(CommandContext& context, const pb::CutBackupRequest
   start_hold(context, state);
   if (request.has_archived_end()) acknowledge_restore_point(context, state, request);
   merge_cut_number(context, request.cut_number());
+  if (context.format_version >= op::kBackupMarkFormatVersion)
+    state.set_last_cut_index(context.index);
   return store_state(context, state);
 }
 
@@ -141,12 +156,11 @@ Result<pb::Empty> expire_backup(CommandContext& context, const pb::ExpireBackupR
 
 Result<pb::Empty> set_backup_loss(CommandContext& context,
                                   const pb::SetBackupLossRequest& request) {
-  if (load_lineage(context.store).is_rolled_back()) return pb::Empty();
   pb::BackupState state = load_backup_state(context.store);
-  *state.mutable_loss_mark() = make_mark(
-      context, context.index,
-      request.has_loss() ? "lost or damaged disks had too many fragments of one of its segments"
-                         : "");
+  // If this state is an old copy, the archive has later cuts, of which this shard knows nothing.
+  const uint64_t last_index = state.last_cut_index() != 0 ? state.last_cut_index() : context.index;
+  *state.mutable_loss_mark() = make_mark(context, state, state.loss_mark(), last_index,
+                                         request.has_loss() ? kLossCause : "");
   return store_state(context, state);
 }
 
@@ -154,18 +168,15 @@ Result<pb::Empty> set_backup_loss(CommandContext& context,
 /// rollback begins an epoch, so a restore point of the current epoch is not one of those.
 void outdate_lost_restore_points(CommandContext& context) {
   if (context.format_version < op::kBackupMarkFormatVersion) return;
-  const pb::Lineage lineage = load_lineage(context.store);
   pb::BackupState state = load_backup_state(context.store);
-  pb::OutdatedMark mark = make_mark(context, lineage.epoch().first_id(),
-                                    "an accepted rollback has freed the bytes of the lost changes");
-  mark.set_generation(lineage.generation() - 1);
-  if (is_state_restorable(state, state.restore_point_index()))
-    mark.set_intact_index(state.restore_point_index());
-  if (state.hold_start_index() != 0 && state.restore_point_index() <= mark.last_index()) {
-    state.set_outdated_cause(mark.cause());
-    state.set_hold_start_index(std::max(state.hold_start_index(), mark.last_index() + 1));
+  const uint64_t last_index = load_lineage(context.store).epoch().first_id();
+  const uint64_t known_index = state.restore_point_index();
+  raise_release_mark(context, state, last_index, kRollbackCause,
+                     is_state_restorable(state, known_index) ? known_index : 0);
+  if (state.hold_start_index() != 0 && known_index <= last_index) {
+    state.set_outdated_cause(kRollbackCause);
+    state.set_hold_start_index(std::max(state.hold_start_index(), last_index + 1));
   }
-  raise_release_mark(context, state, std::move(mark));
   store_state(context, state);
 }
 

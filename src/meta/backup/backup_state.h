@@ -11,10 +11,6 @@ inline constexpr uint64_t kTrimBatchSize = 512;
 
 inline constexpr const char* kDetachedCause = "its archiver was detached";
 
-inline std::pair<uint64_t, uint64_t> get_mark_position(const pb::OutdatedMark& mark) {
-  return {mark.generation(), mark.last_index()};
-}
-
 void register_backup_commands(Registry& registry);
 
 pb::BackupState load_backup_state(const Reader& store);

@@ -30,6 +30,8 @@ uint64_t get_unrepaired_mask(const Reader& store, const ClusterView& cluster, Se
 }  // namespace
 
 LossScan::LossScan(const Reader& store, const ClusterView& cluster) {
+  for (const pb::Policy& policy : cluster.get_map().policies())
+    min_spare_count_ = std::min(min_spare_count_, static_cast<int>(policy.parity_count()));
   for (const auto& [id, byte_count] : list_held_bytes(store)) {
     const pb::DepotInfo* depot = cluster.find_depot(id);
     if (depot != nullptr && (depot->state() == pb::DEPOT_STATE_LOST || is_retired(*depot)))
@@ -41,19 +43,22 @@ bool LossScan::continue_scan(const Reader& store, const ClusterView& cluster) {
   int budget = kAllocationsPerStep;
   const auto visit = [&](AllocationId allocation, const pb::AllocationRecord& record) {
     cursor_.second = allocation + 1;
-    if (is_held(record) && record.length() != 0) {
-      // A record of version 4 names no segment, and counts as the only copy.
+    if (is_held(record) && record.former_segment() == 0) {
+      if (record.length() != 0) unattributed_depots_.insert(cursor_.first);
+    } else if (is_held(record) && record.length() != 0) {
       uint64_t& mask = lost_masks_[record.former_segment()];
       mask |= uint64_t{1} << allocation % kMaxFragmentCount;
-      has_found_loss_ = std::cmp_greater(
-          std::popcount(mask | get_unrepaired_mask(store, cluster, record.former_segment())),
-          record.parity_count());
+      const int lost_count =
+          std::popcount(mask | get_unrepaired_mask(store, cluster, record.former_segment()));
+      min_spare_count_ =
+          std::min(min_spare_count_, static_cast<int>(record.parity_count()) - lost_count);
     }
-    return --budget > 0 && !has_found_loss_;
+    return --budget > 0 && !has_found_loss();
   };
   for (; !remaining_depots_.empty(); remaining_depots_.erase(remaining_depots_.begin())) {
-    scan_allocations(store, *remaining_depots_.begin(), cursor_.second, visit);
-    if (has_found_loss_ || --budget <= 0) return !has_found_loss_;
+    cursor_.first = *remaining_depots_.begin();
+    scan_allocations(store, cursor_.first, cursor_.second, visit);
+    if (has_found_loss() || --budget <= 0) return !has_found_loss();
     cursor_ = {};
   }
   scan_damaged_held_allocations(
@@ -61,7 +66,7 @@ bool LossScan::continue_scan(const Reader& store, const ClusterView& cluster) {
         cursor_.first = depot;
         return visit(allocation, *find_allocation(store, depot, allocation));
       });
-  return budget <= 0 && !has_found_loss_;
+  return budget <= 0 && !has_found_loss();
 }
 
 }  // namespace exnode::meta

@@ -17,14 +17,17 @@ class LossScan {
 
   /// Takes a bounded step. Returns false once the scan has ended.
   bool continue_scan(const Reader& store, const ClusterView& cluster);
-  bool has_found_loss() const { return has_found_loss_; }
+  bool has_found_loss() const { return std::ssize(unattributed_depots_) > min_spare_count_; }
 
  private:
   std::set<DepotId> remaining_depots_;  ///< After them comes the index of damaged allocations.
   std::pair<DepotId, AllocationId> cursor_;
   /// Bit N is set if a held allocation of the segment's fragment N is lost or damaged.
   absl::flat_hash_map<SegmentId, uint64_t> lost_masks_;
-  bool has_found_loss_ = false;
+  /// The further losses that every visited segment, and every policy, tolerates.
+  int min_spare_count_ = INT_MAX;
+  /// Those with a lost record of version 4, which may be a fragment of any segment.
+  std::set<DepotId> unattributed_depots_;
 };
 
 }  // namespace exnode::meta

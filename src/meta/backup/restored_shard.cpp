@@ -5,6 +5,7 @@
 #include "meta/backup/backup_state.h"
 #include "meta/backup/keys.h"
 #include "meta/layout/lineage.h"
+#include "meta/layout/release_holds.h"
 #include "meta/shard.h"
 
 namespace exnode::meta {
@@ -23,6 +24,10 @@ Result<raft::EntryId> prepare_restored_shard(const Registry& registry,
   if (get_format_version(store) >= op::kBackupMarkFormatVersion) {
     pb::BackupState state = load_backup_state(store);
     state.set_restore_point_index(shard.cut_command_index());
+    state.set_last_cut_index(shard.cut_command_index());
+    // Depots may have deleted what was held only for the previous restore point.
+    if (is_state_restorable(state, shard.cut_command_index()))
+      set_release_hold(store, ReleaseHolder::kBackup, shard.cut_command_index());
     store.store(backup_keys::make_state_key(), state);
   }
 

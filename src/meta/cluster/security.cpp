@@ -14,6 +14,8 @@
 namespace exnode::meta {
 namespace {
 
+/// From this version, no request lengthens the grace period of a rotation in progress.
+constexpr uint32_t kShorterGraceFormatVersion = 5;
 constexpr int kMaxListSize = 8192;
 constexpr size_t kMaxNameSize = 64;
 constexpr uint64_t kMaxGracePeriodMs = 24h / 1ms;
@@ -86,7 +88,9 @@ Result<pb::Empty> start_key_rotation(CommandContext& context, const pb::KeyRotat
   }
   pb::ClusterMap map = TRY(load_map(context.store));
   // A rotation in progress only takes the new grace period, so that an operator can shorten it.
-  map.mutable_key_rotation()->set_grace_period_ms(request.grace_period_ms());
+  if (!map.has_key_rotation() || request.grace_period_ms() < map.key_rotation().grace_period_ms() ||
+      context.format_version < kShorterGraceFormatVersion)
+    map.mutable_key_rotation()->set_grace_period_ms(request.grace_period_ms());
   return store_map(context, std::move(map));
 }
 

@@ -123,6 +123,8 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
     reply.mutable_statuses()->mutable_withheld()->Swap(
         reply.mutable_statuses()->mutable_released());
   }
+  // The depot asks again in each renewal.
+  if (context_.has_unsaved_backup_mark()) reply.mutable_statuses()->clear_released();
   reply.set_time_ns(context_.get_wall_time_ns());
   reply.set_root_digest(get_root_digest(*snapshot, shard, request.depot()));
   for (const pb::Bucket& bucket : request.buckets()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exnode/segment_geometry.h"
+#include "meta/layout/lineage.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/target_checks.h"
 #include "protocol/operations/layout.h"
@@ -87,7 +88,9 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
     const auto record = find_allocation(context.store, request.depot(), allocation);
     if (!record) continue;
     if (is_held(*record)) {
-      mark_held_allocation_damaged(context, request.depot(), allocation);
+      // The lost changes may have released it.
+      if (!load_lineage(context.store).is_rolled_back())
+        mark_held_allocation_damaged(context, request.depot(), allocation);
       continue;
     }
     segments.close_reservation(get_reservation(allocation));

@@ -407,14 +407,6 @@ Result<ReservationService::ReplacementPlan> ReservationService::plan_replacement
     if (target) plan.reserve_access = pb::RESERVE_ACCESS_MIGRATION;
   }
   if (!target) target = placer_->place_replacement(policy, options, locations, index, random_);
-  if (!target && !options.excluded_depots.empty() && request.priority() != pb::PRIORITY_MIGRATION) {
-    // A migrator also excludes a full depot, and only briefly. kPolicyUnsatisfiable would have the
-    // whole segment rewritten.
-    options.excluded_depots = {};
-    const auto other = placer_->place_replacement(policy, options, locations, index, random_);
-    if (other || other.error().code == ErrorCode::kNoSpace)
-      target.error().code = ErrorCode::kNoSpace;
-  }
   command.set_depot(TRY(std::move(target)));
   command.set_depot_instance(placer_->get_cluster().find_depot(command.depot())->instance_id());
   command.set_placement_version(record->placement_version());

@@ -40,6 +40,7 @@ class ServiceRunner final : public LeaderContext,
   std::vector<NodeId> list_lagging_replicas() const override;
   bool has_foreground() const override;
   bool has_unlogged_rollback() const override;
+  bool has_unsaved_backup_mark() const override { return node_.unsaved_mark_count > 0; }
   size_t get_min_packed_file_count() const override { return node_.min_packed_file_count; }
   void signal_session(SessionId session, op::Signal signal) override;
   void send_unlinked_inodes(SessionId session, const std::string& inodes) override;

@@ -201,6 +201,7 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   const auto cluster = term_.node.maps->get_view();
   QueryContext context{*snapshot, *cluster, term_.shard, get_wall_time_ns(), std::move(caller)};
   context.has_unlogged_rollback = has_unlogged_rollback();
+  context.has_unsaved_backup_mark = term_.node.unsaved_mark_count > 0;
   auto body = may_block ? std::optional(handler.query(context, request.body()))
                         : run_cached_query(handler, context, request.body());
   if (!body) return post_query(handler, request, std::move(context.caller), std::move(callback));

@@ -80,9 +80,7 @@ class MetaNode final : public Daemon {
     context_.find_depot_report_time =
         std::bind_front(&SeenPositionTable::find_report_time, &seen_position_table_);
     context_.record_outdated_backup = [this](ShardId shard, uint64_t index, const Reader& store) {
-      const Status status =
-          save_outdated_marker(config_, context_.maps->get_cluster_id(), shard, index, store);
-      if (!status) spdlog::error("cannot record that the backup is outdated: {}", status.error());
+      return save_outdated_marker(config_, context_.maps->get_cluster_id(), shard, index, store);
     };
   }
 

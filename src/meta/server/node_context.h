@@ -31,7 +31,8 @@ struct NodeContext {
   /// See SeenPositionTable::find_report_time(). If empty, every depot counts as having reported.
   std::function<std::optional<TimePoint>(const std::string& name)> find_depot_report_time;
   /// See save_outdated_marker(). Runs on the apply thread, before the command's writes are visible.
-  std::function<void(ShardId, uint64_t command_index, const Reader&)> record_outdated_backup;
+  std::function<Status(ShardId, uint64_t command_index, const Reader&)> record_outdated_backup;
+  std::atomic<int> unsaved_mark_count = 0;  ///< Of the replicas for which that has failed.
 };
 
 /// Runs once, on any thread.

@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "common/random.h"
+#include "meta/backup/backup_state.h"
 #include "meta/backup/keys.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/layout/lineage.h"
@@ -20,6 +21,7 @@ namespace {
 /// A leader writes and replies after this much handler time, even if more entries are committed.
 constexpr Duration kMaxLeaderBatchTime = 300us;
 constexpr Duration kInitializationRetryInterval = 1s;
+constexpr Duration kMarkRetryInterval = 1s;
 
 }  // namespace
 
@@ -34,7 +36,10 @@ ShardReplica::ShardReplica(NodeContext& node, ShardId shard, std::shared_ptr<raf
   record_outdated_backup(0, *store_->get_snapshot());
 }
 
-ShardReplica::~ShardReplica() { stop_leader(); }
+ShardReplica::~ShardReplica() {
+  stop_leader();
+  if (has_unsaved_mark_) --node_.unsaved_mark_count;
+}
 
 std::shared_ptr<ShardLeader> ShardReplica::get_leader() const {
   const std::lock_guard lock(leader_mutex_);
@@ -42,6 +47,7 @@ std::shared_ptr<ShardLeader> ShardReplica::get_leader() const {
 }
 
 void ShardReplica::tick() {
+  if (has_unsaved_mark_) retry_outdated_backup();
   const auto leader = get_leader();
   if (leader && !is_term_superseded(leader->get_term())) return leader->tick();
   if (!leader && waiting_term_ == 0) return;
@@ -137,8 +143,25 @@ void ShardReplica::publish_map() {
   if (map) node_.maps->offer_map(std::move(*map));
 }
 
-void ShardReplica::record_outdated_backup(uint64_t command_index, const Reader& store) const {
-  if (node_.record_outdated_backup) node_.record_outdated_backup(shard_, command_index, store);
+void ShardReplica::record_outdated_backup(uint64_t command_index, const Reader& store) {
+  if (!node_.record_outdated_backup) return;
+  const Status status = node_.record_outdated_backup(shard_, command_index, store);
+  unsaved_mark_index_ = command_index;
+  // A cluster that has never had an archiver need not wait for the file.
+  const bool is_unsaved = !status && load_backup_state(store).attach_time_ns() != 0;
+  if (has_unsaved_mark_.exchange(is_unsaved) == is_unsaved) return;
+  node_.unsaved_mark_count += is_unsaved ? 1 : -1;
+  if (is_unsaved) {
+    spdlog::error("freeing no space until it is recorded that the backup is outdated: {}",
+                  status.error());
+  }
+}
+
+void ShardReplica::retry_outdated_backup() {
+  const std::unique_lock lock(apply_mutex_, std::try_to_lock);
+  if (!lock || Clock::now() < next_mark_retry_time_) return;
+  next_mark_retry_time_ = Clock::now() + kMarkRetryInterval;
+  record_outdated_backup(unsaved_mark_index_, *store_->get_snapshot());
 }
 
 Status ShardReplica::check_checkpoint_lineage(const std::filesystem::path& directory) {

@@ -43,7 +43,8 @@ class ShardReplica final : public raft::StateMachine {
   /// Applies and writes a prefix of `entries`, and returns its length.
   size_t apply_batch(std::span<raft::CommittedEntry> entries);
   void publish_map();
-  void record_outdated_backup(uint64_t command_index, const Reader& store) const;
+  void record_outdated_backup(uint64_t command_index, const Reader& store);
+  void retry_outdated_backup();
   bool needs_epoch(const Reader& snapshot, uint32_t format_version) const;
   void propose_entry(const op::Descriptor& operation, std::string body);
   /// Marks the shard as rolled back, so that this group frees nothing after a restart either.
@@ -66,6 +67,9 @@ class ShardReplica final : public raft::StateMachine {
   std::atomic<uint64_t> reported_rank_ = 0;
   raft::Term logged_superseded_term_ = 0;
   TimePoint next_initialization_time_;
+  std::atomic<bool> has_unsaved_mark_ = false;  ///< The last record_outdated_backup() has failed.
+  uint64_t unsaved_mark_index_ = 0;
+  TimePoint next_mark_retry_time_;
   mutable std::mutex leader_mutex_;
   std::shared_ptr<ShardLeader> leader_;
 };

@@ -31,8 +31,9 @@ def test_removal_of_drained_depots_keeps_backup_restorable(cluster, is_archiver_
     cluster.stop_processes(*OLD_DEPOTS)
     removed_names = [name for name in OLD_DEPOTS
                      if wait_until(lambda: run_depot_command("remove", name).returncode == 0, 8)]
-    if get_backup(cluster)["state"] == "outdated":
-        return
+    for name in set(OLD_DEPOTS) - set(removed_names):
+        cluster.start_process(name)
+    assert wait_until(lambda: get_backup(cluster)["state"] != "outdated", 30), f"{removed_names=}"
     destroy_metadata(cluster)
     cluster.run_exnode("cluster", "restore", cluster.directory)
     for name in cluster.get_processes():
