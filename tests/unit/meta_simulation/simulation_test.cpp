@@ -43,12 +43,13 @@ TEST_F(SimulationTest, FindsAMountThatOrdersRecordsByTheEpochOfFormatVersion1) {
     const RunResult result =
         run_scenario(seed, {.format_version = 1, .orders_records_by_epoch = true});
     if (!result.violation) continue;
-    EXPECT_TRUE(result.violation->starts_with("write-back: two commits")) << *result.violation;
+    EXPECT_TRUE(result.violation->starts_with("write-back: ")) << *result.violation;
     // The right mount and the monotonic epoch each suffice.
     EXPECT_EQ(run_scenario(seed, {.format_version = 1}).violation, std::nullopt);
     EXPECT_EQ(run_scenario(seed, {.format_version = 2, .orders_records_by_epoch = true}).violation,
               std::nullopt);
-    return;
+    // The bug can also lose a write, whose retries keep the former policy.
+    if (result.violation->starts_with("write-back: two commits")) return;
   }
   FAIL() << "no seed finds the injected bug";
 }
