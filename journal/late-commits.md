@@ -19,3 +19,14 @@ A resize always refuses the commit, so a late one cannot extend a truncated file
 
 **Wrong guesses.** The first version left the contended state whenever a commit met no change, which a repeated commit usually does. It also took the next version from the mount's
 newest record, which after a shard's rollback would never match.
+
+**Cost.** Four mounts each repeat a write of 100 bytes and `fsync`, for 3 s. Three alternating runs, with the whole cluster on 4 cores of a loaded machine and on tmpfs; the request counts are the reliable part.
+
+| Writes | cba6541, per second | Now, per second | Commit requests for each `fsync`, before and now |
+|---|---|---|---|
+| To a file of its own | 797, 854, 1,027 | 1,078, 1,093, 1,008 | 1.00, 1.00 |
+| Appends to one file | 404, 330, 395 | 514, 350, 356 | 1.00, 1.22 |
+| Disjoint ranges of one file | 473, 405, 490 | 440, 449, 412 | 1.00, 1.20 |
+| The same bytes | 603, 645, 578 | 328, 435, 430 | 1.00, 2.44 |
+
+The slowest mount had at least 97% of an equal share in every run. Before metadata version 5, every writer of a shared file is in the last case.
