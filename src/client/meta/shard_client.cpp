@@ -33,6 +33,8 @@ constexpr Duration kPartialReportDelay = 5ms;
 constexpr Duration kQuotaRefreshTimeout = 2s;
 constexpr Duration kCloseTimeout = 10s;
 constexpr Duration kMaxMarkAge = 250ms;
+/// Well within the shortest timeout of an intent.
+constexpr Duration kMaxPromptAttemptDuration = 250ms;
 
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
@@ -268,11 +270,18 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
         call.operation.properties.takes_rename_lock && duration > kSlowRenameDuration) {
       call.backoff = kSlowRenameDuration;
     }
+    call.was_busy = true;
     retry_call(id, call, *error, kLockBackoffGrowthPercent);
   } else if (error->posix_errno == EDQUOT && is_command && !call.has_refreshed_quotas) {
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
     retry_after_quota_refresh(id, call);
   } else {
+    // The intent has run out between attempts, not on a slow path. With this code, run_command
+    // starts over without a longer intent, for which other clients' reads would wait.
+    if (error->code == ErrorCode::kExpiredIntent && call.was_busy &&
+        Clock::now() - call.mark.send_time < kMaxPromptAttemptDuration) {
+      error->code = ErrorCode::kOutdatedPermissions;
+    }
     finish_call(id, std::unexpected(std::move(*error)), *reply);
   }
   dispatch_slot_waiters();

@@ -55,6 +55,7 @@ class ShardClient {
     Duration backoff = 1ms;
     std::string last_failure;
     bool has_refreshed_quotas = false;
+    bool was_busy = false;        ///< A handler has refused an attempt with kBusy.
     bool has_fixed_mark = false;  ///< See CallOptions::intent_claim.
     std::shared_ptr<bool> is_confirmed;
     InodeId followed_inode = 0;  ///< Nonzero if a refresh of that inode can answer the call.

@@ -8,13 +8,12 @@ import time
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS
-from support import (check_precondition, create_directory_on_shard, known_bug, measure_seconds,
+from support import (check_precondition, create_directory_on_shard, measure_seconds,
                      wait_until, write_synced_file)
 
 MAX_READ_SECONDS = 3
 
 
-@known_bug("CN7")
 @pytest.mark.parametrize("target_shard", [
     pytest.param(1, id="rename_between_shards"),
     pytest.param(0, id="control_rename_within_shard"),
