@@ -14,6 +14,8 @@
 | After a lapse, each revocation started 64 requests without a delay | The retries of a file are merged, have a growing random delay, and wait for the renewal |
 | A reply that was 300 ms late moved a mount to a relay, which resent all its calls | A node whose kernel acknowledges the probe gets 2 s more |
 | Each heartbeat and reply of a late session proposed a Raft command | They share the one in flight |
+| While renewals were late, each open file was refreshed every 100 ms | The interval grows to 2 s, except for a file whose size may have to be hidden |
+| A shard accepts about 1,000 conditional commits from one data version, and the other appenders would take turns (reasoned) | An append takes a turn after five refusals instead of two |
 | Raft and the depots' heartbeats shared the mounts' threads | They have I/O threads of their own, and the monitors have a worker thread |
 
 **Test.** `tests/regressions/scale/test_shared_append.py`, `tests/unit/meta_node/revocation_round_test.cpp` and

@@ -12,11 +12,15 @@ namespace {
 
 /// The first refusal only shows that the file has another writer.
 constexpr uint32_t kRefusalCountForIntent = 2;
+/// Appends do not outdate each other, but a shard accepts only about 1,000 from one data version.
+/// Thousands of appenders thus need a few attempts each, which is far less than a turn for each.
+constexpr uint32_t kAppendRefusalCountForIntent = 5;
 
 }  // namespace
 
-void CommitRetry::prepare_attempt(Callback callback) {
-  if (++refusal_count_ < kRefusalCountForIntent || (intent_ && Clock::now() < intent_expiry_))
+void CommitRetry::prepare_attempt(bool is_append, Callback callback) {
+  if (++refusal_count_ < (is_append ? kAppendRefusalCountForIntent : kRefusalCountForIntent) ||
+      (intent_ && Clock::now() < intent_expiry_))
     return fetch_record(std::move(callback));
   intent_timeout_ = intent_ ? extend_intent_timeout(intent_timeout_) : kFirstIntentTimeout;
   pb::DeclareIntentRequest request;

@@ -21,7 +21,7 @@ class CommitRetry {
 
   /// Follows a refusal with kOutdatedState. `callback` receives the current record on an I/O
   /// thread, and must keep this object alive.
-  void prepare_attempt(Callback callback);
+  void prepare_attempt(bool is_append, Callback callback);
   /// Follows any other outcome.
   void finish_commit();
 

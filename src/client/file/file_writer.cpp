@@ -335,11 +335,11 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
                             .required_session = session_,
                             .receipt = &call->receipt,
                             .allows_early_reply = true};
-  auto handle_reply = [this, self = shared_from_this(),
+  auto handle_reply = [this, self = shared_from_this(), is_append = task.request.is_append(),
                        call = std::move(call)](const Result<pb::CommitWriteReply>& reply) mutable {
     if (!reply && reply.error().code == ErrorCode::kOutdatedState) {
       call.reset();
-      return retry_commit(reply.error());
+      return retry_commit(reply.error(), is_append);
     }
     commit_retry_.finish_commit();
     std::vector<std::shared_ptr<const pb::Segment>> segments;
@@ -367,9 +367,9 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
                            std::move(handle_reply));
 }
 
-void FileWriter::retry_commit(const Error& refusal) {
+void FileWriter::retry_commit(const Error& refusal, bool is_append) {
   commit_retry_.prepare_attempt(
-      [this, self = shared_from_this(), refusal](const Result<pb::Inode>& record) {
+      is_append, [this, self = shared_from_this(), refusal](const Result<pb::Inode>& record) {
         if (!record) commit_retry_.finish_commit();
         Lock lock(mutex_);
         if (record) state_.prepare_retry(*record);

@@ -95,7 +95,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void merge_stores(Lock& lock, const WriteBack::UploadTask& task,
                     const std::stop_token& stop_token);
   void send_commit(WriteBack::CommitTask task);
-  void retry_commit(const Error& refusal);
+  void retry_commit(const Error& refusal, bool is_append);
   /// For the reply to each commit and resize.
   void track_visibility(const LeaseReceipt& receipt);
   /// Asks the shard when the first `count` early replies have become visible.

@@ -111,6 +111,7 @@ TEST_F(ChannelTest, WaitsForAHandshakeThatIsQueuedAtABusyServer) {
   std::deque<Channel> channels;
   std::vector<std::future<Result<pb::Extent>>> calls;
   const Credentials credentials = issue_credentials(Role::kMount);
+  calls.reserve(100);
   for (int count = 0; count < 100; ++count) {
     calls.push_back(
         start_held_call(channels.emplace_back(client_runtime_, credentials, server_->get_address(),
