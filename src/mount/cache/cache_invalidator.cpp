@@ -73,6 +73,7 @@ void CacheInvalidator::stop() {
   check_timer_.cancel();
   idle_files_.stop();
   tasks_.stop();
+  entry_notifier_.stop();
   late_replies_.stop();
   pages_.stop();
   std::unique_lock lock(mutex_);
@@ -301,9 +302,11 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
 }
 
 void CacheInvalidator::notify_entry(LeaseKey key, fuse_expire_flags flags, RevocationHold hold) {
-  tasks_.post([this, key = std::move(key), flags, hold = std::move(hold)] {
-    late_replies_.notify_entry(key, flags);
-  });
+  const InodeId directory = key.inode;
+  entry_notifier_.post_notification(directory,
+                                    [this, key = std::move(key), flags, hold = std::move(hold)] {
+                                      late_replies_.notify_entry(key, flags);
+                                    });
 }
 
 void CacheInvalidator::update_other_nodes(NodeId node, const std::string& name) {

@@ -8,6 +8,7 @@
 #include "client/namespace/namespace_client.h"
 #include "common/task_pool.h"
 #include "mount/cache/acl_expiry.h"
+#include "mount/cache/entry_notifier.h"
 #include "mount/cache/idle_files.h"
 #include "mount/cache/inode_synchronizer.h"
 #include "mount/cache/kernel_timeouts.h"
@@ -39,6 +40,7 @@ class CacheInvalidator final : public client::LeaseListener {
   void prepare_shard_revocation() override { timeouts_.suspend_grants(); }
 
   AclExpiry& get_acl_expiry() { return acl_expiry_; }
+  EntryNotifier& get_entry_notifier() { return entry_notifier_; }
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key) { notify_entry(std::move(key), FUSE_LL_EXPIRE_ONLY, nullptr); }
   /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
@@ -120,6 +122,7 @@ class CacheInvalidator final : public client::LeaseListener {
   RenewalDelays renewal_delays_;                          ///< Used only by check_open_files.
   PageRevocations page_revocations_;                      // Outlives the tasks that use it.
   AclExpiry acl_expiry_;
+  EntryNotifier entry_notifier_{stop_token_};
   TaskPool tasks_;
   IdleFiles idle_files_;
   rpc::Timer check_timer_;

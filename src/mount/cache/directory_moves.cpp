@@ -97,7 +97,9 @@ void DirectoryMoves::finish_move(pid_t thread, const NodeEntry& entry,
 
 void DirectoryMoves::move_stale_dentry(const NodeEntry& entry, InodeId inode,
                                        const std::stop_token& stop_token) {
-  const InodeId directory = nodes_.find_directory(entry);
+  InodeId directory = nodes_.find_directory(entry);
+  // The walk then waits for the lookup that is moving the dentry.
+  if (directory == 0) directory = nodes_.find_departed_directory(entry);
   if (directory == 0 || directory == inode) return;
   std::this_thread::sleep_until(nodes_.get_earliest_move_time(directory, 0));
   if (synchronizer_.walk_to_directory(directory, stop_token)) probe_move(directory, stop_token);

@@ -19,6 +19,8 @@ constexpr uint64_t kRandomNodeNumber = 15;
 constexpr size_t kMaxDepth = 4096;
 /// The caller of a lookup applies its reply when it runs next.
 constexpr Duration kMaxReplyDelay = 50ms;
+/// The same on a busy host, where an error costs the mounts below a directory.
+constexpr Duration kMaxDepartureAge = 500ms;
 /// Between a system call's lookup of an entry and its request to remove that entry.
 constexpr Duration kMaxRemovalDelay = 10s;
 constexpr size_t kDepartureGenerationSize = 4096;
@@ -221,6 +223,17 @@ InodeId DirectoryNodes::find_directory(const NodeEntry& entry) {
   const Node& node = nodes_.at(known->second);
   const bool is_current = directories_.at(node.inode).nodes.back() == known->second;
   return node.state == State::kAtEntry && is_current ? node.inode : 0;
+}
+
+InodeId DirectoryNodes::find_departed_directory(const NodeEntry& entry) {
+  const std::lock_guard lock(mutex_);
+  const auto* departures = departures_.find(entry);
+  if (departures == nullptr) return 0;
+  const auto& [id, time] = departures->back();
+  const auto node = nodes_.find(id);
+  const bool has_moved = node != nodes_.end() && node->second.entry != entry &&
+                         directories_.at(node->second.inode).nodes.back() == id;
+  return has_moved && Clock::now() < time + kMaxDepartureAge ? node->second.inode : 0;
 }
 
 TimePoint DirectoryNodes::get_earliest_move_time(InodeId directory, pid_t thread) {

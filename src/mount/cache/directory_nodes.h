@@ -61,6 +61,9 @@ class DirectoryNodes {
   bool is_in_parent(InodeId directory, NodeId parent);
   /// Returns the directory whose current node the kernel holds at `entry`, or 0.
   InodeId find_directory(const NodeEntry& entry);
+  /// Returns the directory that a reply has just moved from `entry`, or 0. The kernel may not have
+  /// applied that reply yet.
+  InodeId find_departed_directory(const NodeEntry& entry);
   /// Returns the time before which a lookup by `thread` starts no move of `directory`, because an
   /// earlier reply to another thread could undo it.
   TimePoint get_earliest_move_time(InodeId directory, pid_t thread);

@@ -60,6 +60,7 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
   if (mount.directory_moves.take_refusal(request.caller.pid, {request.node, name}))
     return make_posix_error(ESTALE);
   const TimePoint start_time = Clock::now();
+  const auto lookup = mount.invalidator.get_entry_notifier().start_lookup(directory);
   auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
   // The cache names a removed file until the reply to this mount's own removal, which can wait for
   // other mounts. Opening that file would fail.
