@@ -156,7 +156,8 @@ class ErrorModel:
     def apply_kernel_read_limits(self, read: Operation) -> None:
         """Move the start of a read that the kernel serves for a stopped or cut-off mount back to
         the start of that fault. It may return what was current since then, and nothing older. A
-        dead mount gets only the time that its watchdog needs to drop the pages.
+        dead mount gets only the time that its watchdog needs to drop the pages, unless an abort has
+        made that impossible.
 
         Replace `eof` by `has_page_fault` if an mmap read can also have ended at an allowed error.
         """
@@ -165,6 +166,11 @@ class ErrorModel:
         if read.values["method"] == "mmap" and "eof" in read.values and self.is_error_allowed(read):
             del read.values["eof"]
             read.values["has_page_fault"] = True
+        for kill in self.cluster.by_kind["kill"]:
+            if (kill.values.get("is_aborted") and kill.subject == read.mount
+                    and self.get_open_time(read) < kill.end and kill.start < read.start):
+                read.values["invocation_time"], read.start = read.start, kill.start
+                return
         faults = self.cluster.find_mount_faults(read.mount, read.start, read.end)
         if faults and faults[0].start < read.start and not any(
                 kill.subject == read.mount

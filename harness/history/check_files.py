@@ -4,7 +4,7 @@ A write or punched hole takes effect at some time between its invocation and the
 fsync, close or unlock of its handle, or fsync of another handle on its mount. Without one, it may
 take effect at any later time, wholly, in part or never; but a handle that wrote or read its bytes
 gets an error before it reads older ones. Any other mutation takes effect before it returns, or, if
-it fails, at any later time or never.
+it fails, at any later time or never. A write whose process has exited replaces no later mutation.
 """
 
 import math
@@ -91,6 +91,11 @@ def is_ordered_before(earlier: Operation, later: Operation) -> bool:
         earlier.mount == later.mount and earlier.saved < math.inf and earlier.end < later.start)
 
 
+def has_exited_before(write: Operation, later: Operation) -> bool:
+    """Return whether `write` came from a child process that was reaped before `later` started."""
+    return write.kind == "write" and "kill_delay" in write.values and write.end < later.start
+
+
 def get_range(mutation: Operation) -> tuple[int, int]:
     """Return the bytes that a write, punch or truncate replaces."""
     if mutation.kind == "truncate":
@@ -118,7 +123,8 @@ class Barrier:
 
     def supersedes_mutation(self, mutation: Operation) -> bool:
         return mutation is not self.mutation and (
-            mutation.saved < self.confirmation.start or is_ordered_before(mutation, self.mutation))
+            mutation.saved < self.confirmation.start or is_ordered_before(mutation, self.mutation)
+            or has_exited_before(mutation, self.mutation))
 
 
 class BarrierMap:

@@ -6,7 +6,7 @@ import signal
 from collections.abc import Callable
 
 from harness.history import content
-from harness.history.client import Handle
+from harness.history.client import WRITE_METHODS, Handle
 from harness.history.system_calls import write_fully
 from harness.history.workloads import SMALL_FILE_SIZE, FileClient
 
@@ -21,7 +21,8 @@ class KilledCallerClient(FileClient):
     def run_step(self) -> None:
         self.reopen_root()
         self.create_epoch_directory()
-        handle = self.open_file(f"data/{self.created_epoch}/killed", os.O_RDWR | os.O_CREAT)
+        handle = self.open_file(f"data/{self.created_epoch}/killed",
+                                os.O_RDWR | os.O_CREAT | self.random.choice((0, os.O_DIRECT)))
         try:
             self.write_block(handle, self.draw_offset(SMALL_FILE_SIZE), self.draw_size(4096))
             self.change_file_in_child(handle)
@@ -40,9 +41,11 @@ class KilledCallerClient(FileClient):
             self.call_in_child("truncate", handle, lambda: os.ftruncate(handle.descriptor, offset),
                                size=offset)
         else:
-            self.call_in_child("write", handle,
-                               lambda: write_fully(handle.descriptor, data, offset),
-                               offset=offset, length=length)
+            method = self.random.choice(("pwrite", "io_uring"))  # An exit waits for no ring.
+            self.call_in_child(
+                "write", handle,
+                lambda: write_fully(handle.descriptor, data, offset, WRITE_METHODS[method]),
+                offset=offset, length=length, method=method)
 
     def call_in_child(self, kind: str, handle: Handle, call: Callable[[], None],
                       **arguments: object) -> None:

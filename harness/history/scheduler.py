@@ -20,6 +20,7 @@ from harness.cluster import Json, run_exnode, wait_until
 from harness.history import storage_faults
 from harness.history.control import POLICIES
 from harness.history.log import Log
+from harness.history.system_calls import call_libc
 
 TOLERATED_DEPOT_COUNTS = {"ssd": 2, "capacity": 3, "archive": 4}
 # Never killed before the final restart, so that a leak in any role has time to show.
@@ -43,7 +44,10 @@ PERIODIC_KINDS = {"eviction": (15, 0), "long room loss": (20, 10), "planned rest
                   "drain": (18, 12), "key rotation": (18, 0), "disk errors": (24, 5),
                   "hung disk": (24, 13), "read-only disk": (24, 21), "full tier": (36, 8),
                   "room maintenance": (30, 17), "stutter": (12, 7), "packet loss": (12, 3),
-                  "overload": (24, 9)}
+                  "overload": (24, 9), "forced unmount": (24, 18), "lazy unmount": (24, 22),
+                  "delayed commit": (24, 14)}
+MOUNT_END_KINDS = ("forced unmount", "lazy unmount", "delayed commit")
+MNT_FORCE, MNT_DETACH = 1, 2
 WRITE_TIMEOUT = 20  # the default of a mount
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
@@ -118,6 +122,11 @@ class Scheduler:
                                            if process["role"] == "mount"])
                 self.run_faults([Fault(self.random.choice(("pause", "partition")), "mount", name)],
                                 EVICTING_LEASE_PERIODS * self.lease_period)
+            elif kind in MOUNT_END_KINDS:
+                name = self.random.choice([
+                    process["name"] for process in self.processes
+                    if process["role"] == "mount" and process["name"] not in LONG_LIVED_NAMES])
+                self.run_faults([Fault(kind, "mount", name)], seconds)
             elif kind == "long room loss":
                 self.run_wide_fault("room loss", WRITE_TIMEOUT + 2)
             elif kind in ("stutter", "packet loss"):
@@ -276,6 +285,10 @@ class Scheduler:
                 return cluster.flap_network([process])
             case "clock jump":
                 return cluster.shift_clocks([process], self.random.choice((-86400, -60, 60, 86400)))
+            case "forced unmount" | "lazy unmount":
+                return self.unmount_file_system(process, is_forced=kind == "forced unmount")
+            case "delayed commit":
+                return self.kill_mount_with_unread_requests(process)
             case "failed sync":
                 return self.allow_metadata_exit(process, cluster.fail_syncs([process]))
             case "full disk":
@@ -296,6 +309,28 @@ class Scheduler:
             yield
         finally:
             self.cluster.start_processes([process])
+
+    @contextmanager
+    def unmount_file_system(self, process: Json, is_forced: bool) -> Iterator[None]:
+        """After a lazy unmount, the process serves its open handles until it gets SIGTERM."""
+        mount_point = self.cluster.mounts[int(process["name"].removeprefix("mount"))]
+        with self.log.record_operation("kill", process["name"], is_aborted=is_forced):
+            call_libc("umount2", bytes(mount_point), MNT_DETACH | (MNT_FORCE if is_forced else 0))
+            time.sleep(0 if is_forced else 2)
+            self.cluster.stop_processes(process["name"])
+        try:
+            yield
+        finally:
+            self.cluster.start_processes([process])
+
+    @contextmanager
+    def kill_mount_with_unread_requests(self, process: Json) -> Iterator[None]:
+        """The metadata nodes read the mount's last commits only after its death."""
+        with ExitStack() as stack:
+            with faults.pause_processes(self.cluster.list_processes(role="meta")):
+                time.sleep(0.3)
+                stack.enter_context(self.stop_process(process, is_power_lost=False))
+            yield
 
     @contextmanager
     def replace_disk(self, process: Json, is_old: bool) -> Iterator[None]:

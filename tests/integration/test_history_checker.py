@@ -159,6 +159,15 @@ def test_unsaved_write_may_apply_at_any_time_or_never(history, options):
     assert history.find_broken_promises() == set()
 
 
+def test_write_of_killed_process_replaces_no_later_write(history):
+    killed = history.add_write(sync=None, error="ECANCELED", kill_delay=0.01)
+    history.add_read((0, 16, killed))
+    history.add_write(mount="c")
+    assert history.find_broken_promises() == set()
+    history.add_read((0, 16, killed))
+    assert history.find_broken_promises() == {"P2"}
+
+
 def test_clock_skew_permits_only_reads_within_its_bound(history):
     history.add_write(at=(1, 2))
     history.add_read(eof=0, at=(2.25, 3))
