@@ -25,5 +25,6 @@ The first version counted any process's listing, so an `ls` between a job's comm
 
 ## What remains
 
-- A process that removes a journal and then the directory's other names without listing it makes one pass.
+- A process's own files that it removes without a listing are one removal, with its journals.
+- A tree that returns into a directory with some of its names mixes both. Only names that extend a taken one, such as `db-wal`, stay out, since a restore of the other names is documented.
 - Below a directory that was never removed, a single removal is restored even if it is a program's own, unless it has a name twice.

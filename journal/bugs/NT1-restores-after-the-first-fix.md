@@ -1,4 +1,4 @@
-# NT1 to NT9: faults of the restores after their first fixes
+# NT1 to NT17: faults of the restores after their first fixes
 
 **Found by:** an independent, model-run test of those fixes.
 
@@ -13,5 +13,13 @@
 | NT7 | A program that lists again after each batch was split by many listings of other directories | Those displaced its listing from a hash slot | Listings are kept by directory |
 | NT8 | A repeated restore brought back the journal of a later commit | That was the only removal below the restored directory | There, a later removal needs `--since` or `--removal` |
 | NT9 | `mount -o snapshot=NAME` accepted a mount of a deleted snapshot of that name | The script compared names | It also compares the time of creation |
+| NT10 | Undoing `git reset --hard` brought back git's lock files | They belonged to the same process | A process's temporary files are a removal of their own |
+| NT11 | On a mount of the previous release, directories were created with mode 0 | That mount answers an unknown trash request with an empty reply | The command asks for a remount |
+| NT12 | An upgraded schedule followed the wall clock once more | It had no shard time until its next snapshot | The rise to version 5 converts its time |
+| NT13 | `trash list` showed a new name in a directory of mode 0711 | The check needed only search permission | It needs read permission, unless the caller owns the directory or has named it |
+| NT14 | After `rm -r out; mkdir out` and a later `rm out/*`, the older files returned | The directory's removal always won | A later removal of one of its names makes the choice ambiguous |
+| NT15 | An old `db-wal` returned beside a new `db`, and overwrote its commits | Names were merged one by one | A name that extends a taken one stays in the trash |
+| NT16 | `incremental-rsync` accepted a new disk with only `lost+found` | Any name passed its check | The target must have one of the source's earlier names |
+| NT17 | After a clock's step, a file of the older directory counted as newest | Entries of different directories were ordered by wall time | Their directories' entries order them. A repeated restore still compares wall times with the versions that remain |
 
-**Tests:** `test_snapshot_restore_target.py`, `test_trash_removal_contents.py`, `test_repeated_trash_restore.py` and `test_mount_of_recreated_snapshot.py` in `tests/regressions/retention`.
+**Tests:** Each has one in `tests/regressions/retention`.

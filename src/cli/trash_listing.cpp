@@ -1,6 +1,5 @@
 #include "cli/trash_listing.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <sys/stat.h>
 
 #include "common/paths.h"
@@ -20,7 +19,11 @@ std::string format_removal_id(const pb::TrashEntry& entry) {
   return entry.removal().id() == 0 ? "unknown" : fmt::format("{:012x}", entry.removal().id());
 }
 
-bool is_removed_later(const pb::TrashEntry& entry, const pb::TrashEntry& other) {
+bool TrashListing::is_removed_later(const pb::TrashEntry& entry,
+                                    const pb::TrashEntry& other) const {
+  if (entry.directory() != other.directory() && directories.contains(entry.directory()) &&
+      directories.contains(other.directory()))
+    return is_removed_later(*directories.at(entry.directory()), *directories.at(other.directory()));
   if (entry.directory() == other.directory() &&
       entry.directory_version() != other.directory_version())
     return entry.directory_version() > other.directory_version();
@@ -30,7 +33,10 @@ bool is_removed_later(const pb::TrashEntry& entry, const pb::TrashEntry& other) 
 Result<pb::TrashDirectory> fetch_trash_directory(mount::ControlClient& client, InodeId directory) {
   pb::ControlRequest request;
   request.mutable_trash()->set_describe_directory(directory);
-  return client.send<pb::TrashDirectory>(request);
+  auto state = TRY(client.send<pb::TrashDirectory>(request));
+  if (S_ISDIR(state.mode())) return state;
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "this mount runs an earlier release; remount it to restore a directory");
 }
 
 Result<bool> can_access_foreign_trash(MountPath& path) {
@@ -72,13 +78,12 @@ Result<TrashListing> fetch_trash(MountPath& path, std::optional<uint32_t> user) 
   std::ranges::sort(listing.entries, is_before);
   std::ranges::sort(listing.ancestors, is_before);
   // A directory's contents belong to its removal, also if that has got an ID of its own.
-  absl::flat_hash_map<InodeId, uint64_t> removal_ids;
   for (auto* entries : {&listing.ancestors, &listing.entries}) {
     for (pb::TrashEntry& entry : *entries) {
       if (entry.relation() == pb::TrashEntry::RELATION_CONTENT &&
-          removal_ids.contains(entry.directory()))
-        entry.mutable_removal()->set_id(removal_ids[entry.directory()]);
-      if (S_ISDIR(entry.mode())) removal_ids[entry.inode()] = entry.removal().id();
+          listing.directories.contains(entry.directory()))
+        entry.mutable_removal()->set_id(listing.directories.at(entry.directory())->removal().id());
+      if (S_ISDIR(entry.mode())) listing.directories[entry.inode()] = &entry;
     }
   }
   return listing;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "cli/mount_path.h"
@@ -8,8 +10,12 @@
 namespace exnode::cli {
 
 struct TrashListing {
+  /// For two entries of one path. Compares clocks only if no directory orders them.
+  bool is_removed_later(const pb::TrashEntry& entry, const pb::TrashEntry& other) const;
+
   std::vector<pb::TrashEntry> entries;    ///< At or below the path; by path, and then newest first.
   std::vector<pb::TrashEntry> ancestors;  ///< Removed directories above it, in the same order.
+  absl::flat_hash_map<InodeId, const pb::TrashEntry*> directories;  ///< Those among both.
 };
 
 /// Reads all of the user's trash, in time proportional to its size. For `user`, see
@@ -25,8 +31,5 @@ std::string format_trash_id(InodeId inode, uint64_t index);
 std::string format_trash_id(const pb::TrashEntry& entry);
 /// Returns the value of --removal that selects `entry`.
 std::string format_removal_id(const pb::TrashEntry& entry);
-
-/// Compares no clocks if both are of one directory.
-bool is_removed_later(const pb::TrashEntry& entry, const pb::TrashEntry& other);
 
 }  // namespace exnode::cli

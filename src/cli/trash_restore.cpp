@@ -167,10 +167,10 @@ class TrashRestorer {
   bool is_in_place() const { return &source_ == &target_; }
 
   template <typename Predicate>
-  static const pb::TrashEntry* find_newest_entry(const PathNode& node, Predicate predicate) {
+  const pb::TrashEntry* find_newest_entry(const PathNode& node, Predicate predicate) const {
     const pb::TrashEntry* newest = nullptr;
     for (const pb::TrashEntry* entry : node.entries) {
-      if (predicate(*entry) && (newest == nullptr || is_removed_later(*entry, *newest)))
+      if (predicate(*entry) && (newest == nullptr || listing_.is_removed_later(*entry, *newest)))
         newest = entry;
     }
     return newest;
@@ -267,14 +267,35 @@ class TrashRestorer {
     return directory;
   }
 
+  /// Returns whether `name` is like `db-wal`, and belongs to a selected `db` whose path is taken.
+  /// It would corrupt the file that has that path.
+  static bool extends_taken_name(const Step& step, const std::string& name) {
+    for (size_t length = 0; (length = name.find_first_of("-.", length + 1)) != std::string::npos;) {
+      const auto base = step.node->children.find(name.substr(0, length));
+      std::error_code error;
+      if (base != step.node->children.end() && !base->second.entries.empty() &&
+          S_ISREG(base->second.entries[0]->mode()) &&
+          fs::exists(fs::symlink_status(step.target_path / base->first, error)))
+        return true;
+    }
+    return false;
+  }
+
   /// The names that other removed directories had at this path stay in the trash.
-  void add_children(const Step& step, InodeId target_directory, std::vector<Step>& steps) const {
+  void add_children(const Step& step, InodeId target_directory, std::vector<Step>& steps) {
+    const bool is_merge = step.entry == nullptr || !step.status;
     const auto is_own_entry = [&](const pb::TrashEntry& entry) {
       return !removed_directories_.contains(entry.directory()) ||
              (step.entry != nullptr && entry.directory() == step.entry->inode());
     };
     for (const auto& [name, child] : step.node->children) {
       const pb::TrashEntry* entry = find_newest_entry(child, is_own_entry);
+      if (is_merge && entry != nullptr && S_ISREG(entry->mode()) &&
+          extends_taken_name(step, name)) {
+        attempted_entries_.insert(entry);
+        ++report_.existing_count;
+        continue;
+      }
       const fs::path source_path = step.source_path / name;
       if (entry != nullptr || child.entries.empty() || find_directory(source_, source_path) != 0)
         steps.push_back({&child, entry, source_path, step.target_path / name, target_directory});
@@ -341,6 +362,10 @@ Result<RestoreReport> restore_trash(MountPath& source, const std::string& target
   TRY(source.client.resolve_writable_inode(source.existing_directory));
   TRY(source.client.resolve_inode(target.existing_directory));
   const TrashListing listing = TRY(fetch_trash(source, user));
+  // An earlier mount does not relate the entries to the removals of their directories.
+  if (std::ranges::any_of(listing.entries, [](const auto& entry) { return S_ISDIR(entry.mode()); }))
+    TRY(fetch_trash_directory(source.client,
+                              TRY(source.client.resolve_inode(source.existing_directory))));
   // The remaining entries of an interrupted restore have followed their directory.
   if (TRY(is_restored_from(source, listing, target, filter))) {
     TrashFilter remaining = filter;

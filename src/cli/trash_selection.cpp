@@ -70,6 +70,18 @@ bool is_one_removal(const Entries& entries) {
          std::ranges::adjacent_find(entries, differs) == entries.end();
 }
 
+/// Returns whether a live directory has since lost a name that `selected` would bring back.
+bool has_later_version(const TrashListing& listing, const EntrySelector& selector,
+                       const TrashEntrySet& selected) {
+  absl::flat_hash_set<std::string_view> paths;
+  for (const pb::TrashEntry* entry : selected) {
+    if (is_content(*entry) && !selector.is_top_entry(*entry)) paths.insert(entry->path());
+  }
+  return std::ranges::any_of(listing.entries, [&](const pb::TrashEntry& entry) {
+    return entry.relation() == pb::TrashEntry::RELATION_LATER && paths.contains(entry.path());
+  });
+}
+
 }  // namespace
 
 Result<TrashEntrySet> select_entries(const MountPath& path, const TrashListing& listing,
@@ -82,7 +94,7 @@ Result<TrashEntrySet> select_entries(const MountPath& path, const TrashListing& 
   const pb::TrashEntry* top = nullptr;
   for (const pb::TrashEntry* entry : recent) {
     if (entry->path() == path.relative_path &&
-        (filter.id.empty() ? top == nullptr || is_removed_later(*entry, *top)
+        (filter.id.empty() ? top == nullptr || listing.is_removed_later(*entry, *top)
                            : format_trash_id(*entry) == filter.id))
       top = entry;
   }
@@ -130,8 +142,11 @@ Result<TrashEntrySet> select_entries(const MountPath& path, const TrashListing& 
     if (is_repetition) return is_content(entry);
     return filter.matches_age(entry) && entry.relation() != pb::TrashEntry::RELATION_EARLIER;
   });
-  if (!candidates.empty() && is_one_removal(candidates))
-    return selector.complete_selection(candidates);
+  if (!candidates.empty() && is_one_removal(candidates)) {
+    TrashEntrySet selected = selector.complete_selection(candidates);
+    if (top == nullptr || !filter.id.empty() || !has_later_version(listing, selector, selected))
+      return selected;
+  }
   return make_error(ErrorCode::kConflict,
                     "nothing was restored, since it is not certain which removal at or below {} "
                     "is meant; select one:{}",

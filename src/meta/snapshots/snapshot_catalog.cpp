@@ -162,6 +162,21 @@ Result<pb::Empty> set_schedule(CommandContext& context, const pb::SnapshotSchedu
   return pb::Empty();
 }
 
+/// Continues the schedules' intervals on the shard's clock.
+void convert_schedule_times(CommandContext& context, uint32_t previous_version) {
+  if (previous_version >= kShardClockFormatVersion ||
+      context.format_version < kShardClockFormatVersion)
+    return;
+  pb::SnapshotCatalog catalog = load_snapshot_catalog(context.store);
+  if (catalog.schedules().empty()) return;
+  for (pb::SnapshotSchedule& schedule : *catalog.mutable_schedules()) {
+    const int64_t age_ns = std::abs(context.time_ns - schedule.last_time_ns());
+    if (schedule.last_time_ns() != 0)
+      schedule.set_last_shard_time_ns(use_shard_time(context) - age_ns);
+  }
+  store_catalog(context, catalog);
+}
+
 Result<pb::SnapshotCatalog> list_snapshots(QueryContext& context, const pb::Empty& /*request*/) {
   return load_snapshot_catalog(context.store);
 }
@@ -189,6 +204,7 @@ void register_snapshot_catalog(Registry& registry) {
   registry.add_command(op::kDeleteSnapshot, delete_snapshot);
   registry.add_command(op::kSetSnapshotSchedule, set_schedule);
   registry.add_query(op::kListSnapshots, list_snapshots);
+  registry.hooks.on_format_raised.emplace_back(convert_schedule_times);
 }
 
 }  // namespace exnode::meta

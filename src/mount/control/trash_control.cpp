@@ -102,7 +102,9 @@ Result<pb::ListTrashReply> list_entries(Request& request, const pb::TrashControl
     // The owner of a directory could change its mode.
     const auto parent = records.find(record.parent());
     if (sees_all || parent == records.end() || check.is_owner(parent->second)) return true;
-    const Status access = check.check_access(record.parent(), X_OK);
+    const bool is_name_known = check.is_owner(record) ||
+                               ("/" + list.path() + "/").contains("/" + record.link_name() + "/");
+    const Status access = check.check_access(record.parent(), is_name_known ? X_OK : R_OK | X_OK);
     if (access || access.error().posix_errno == EACCES) return access.has_value();
     return std::unexpected(access.error());
   };

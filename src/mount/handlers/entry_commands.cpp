@@ -110,9 +110,14 @@ Result<pb::Inode> send_creation(Request& request, pb::CreateRequest command) {
     }
     return {};
   };
-  request.mount.removals.record_addition(command.directory());
-  return request.mount.names.create(std::move(command), request.get_stop_token(),
-                                    make_authorizer<pb::CreateRequest>(request, check_change));
+  const InodeId directory = command.directory();
+  request.mount.removals.record_addition(directory);
+  auto record =
+      request.mount.names.create(std::move(command), request.get_stop_token(),
+                                 make_authorizer<pb::CreateRequest>(request, check_change));
+  if (record && !S_ISDIR(record->mode()))
+    request.mount.removals.record_creation(directory, request.caller.pid, record->id());
+  return record;
 }
 
 Result<pb::Inode> send_link(Request& request, pb::LinkRequest command) {
@@ -145,10 +150,17 @@ Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest comma
     pb::TrashOptions& options = *change.mutable_trash();
     TRY(set_trash_period(request, options, directory, change.name()));
     if (!may_keep_name(options, state)) return {};
-    if (!options.has_removal()) *options.mutable_removal() = describe_removal(request);
+    *options.mutable_removal() = describe_removal(request);
     removal_id = options.removal().id();
     removed_inode = state.entries(0).inode();
     if (removal_id == 0) return {};
+    // A process's journals and lock files, and a directory that had no other files, are a removal
+    // of their own.
+    const uint64_t temporary_id = RemovalTracker::make_temporary_id(removal_id);
+    if (change.is_directory() ? removals.find_pass(removed_inode, removal_id) == 0 &&
+                                    removals.find_pass(removed_inode, temporary_id) != 0
+                              : removals.is_temporary_file(directory, removed_inode, is_own_thread))
+      options.mutable_removal()->set_id(removal_id = temporary_id);
     options.mutable_removal()->set_pass(
         removals.record_removal(directory, removal_id, Clock::now(), is_own_thread));
     options.set_content_pass(removals.find_pass(removed_inode, removal_id));

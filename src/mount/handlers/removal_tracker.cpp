@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
+
 namespace exnode::mount {
 
 template <typename Record>
@@ -41,11 +43,43 @@ void RemovalTracker::record_addition(InodeId directory) {
   }
 }
 
+uint64_t RemovalTracker::make_temporary_id(uint64_t removal_id) {
+  return mix_bits(~removal_id) >> 16 | 1;
+}
+
+void RemovalTracker::record_creation(InodeId directory, pid_t thread, InodeId file) {
+  const std::lock_guard lock(mutex_);
+  if (auto* records = creations_.find_records(directory)) {
+    const auto record = std::ranges::find(*records, thread, &Creations::thread);
+    if (record != records->end()) return void(record->last_file = file);
+  }
+  creations_.add_record(directory, {thread, file, file});
+}
+
+bool RemovalTracker::is_temporary_file(InodeId directory, InodeId file,
+                                       absl::FunctionRef<bool(pid_t)> is_own_thread) {
+  const std::lock_guard lock(mutex_);
+  auto* records = creations_.find_records(directory);
+  if (records == nullptr) return false;
+  // The IDs of a directory's new files ascend.
+  const auto record = std::ranges::find_if(*records, [&](const Creations& creations) {
+    return creations.first_file <= file && file <= creations.last_file &&
+           is_own_thread(creations.thread);
+  });
+  if (record == records->end()) return false;
+  const auto* threads = listing_threads_.find_records(directory);
+  if (threads == nullptr || std::ranges::none_of(*threads, is_own_thread)) return true;
+  records->erase(record);  // Another thread of the process has listed the directory.
+  return false;
+}
+
 void RemovalTracker::record_listing(InodeId directory, pid_t thread, TimePoint now,
                                     absl::FunctionRef<uint64_t()> get_removal_id) {
   std::unique_lock lock(mutex_);
   if (auto* threads = listing_threads_.find_records(directory)) std::erase(*threads, thread);
   listing_threads_.add_record(directory, thread);
+  if (auto* records = creations_.find_records(directory))
+    std::erase_if(*records, [&](const Creations& creations) { return creations.thread == thread; });
   if (passes_.find_records(directory) == nullptr) return;
   lock.unlock();
   const uint64_t removal_id = get_removal_id();
@@ -53,7 +87,7 @@ void RemovalTracker::record_listing(InodeId directory, pid_t thread, TimePoint n
   auto* passes = passes_.find_records(directory);
   if (passes == nullptr) return;
   std::erase_if(*passes, [&](const Pass& pass) {
-    return pass.removal_id == removal_id &&
+    return (pass.removal_id == removal_id || pass.removal_id == make_temporary_id(removal_id)) &&
            !(pass.can_continue && now - pass.removal_time < kMaxListingDelay);
   });
   if (passes->empty()) passes_.erase_directory(directory);
@@ -82,6 +116,7 @@ uint64_t RemovalTracker::find_pass(InodeId directory, uint64_t removal_id) {
 void RemovalTracker::erase_directory(InodeId directory) {
   const std::lock_guard lock(mutex_);
   passes_.erase_directory(directory);
+  creations_.erase_directory(directory);
   listing_threads_.erase_directory(directory);
 }
 

@@ -25,7 +25,15 @@ class RemovalTracker {
   static constexpr size_t kMaxDirectoryCount = 32768;
   static constexpr size_t kMaxRecordsPerDirectory = 64;
 
+  /// Returns the ID for the temporary files of the process that has `removal_id`.
+  static uint64_t make_temporary_id(uint64_t removal_id);
+
   void record_addition(InodeId directory);
+  void record_creation(InodeId directory, pid_t thread, InodeId file);
+  /// Returns whether a process has created `file`, and has not listed `directory` since. That also
+  /// holds for a file that another process has created between two of its own.
+  bool is_temporary_file(InodeId directory, InodeId file,
+                         absl::FunctionRef<bool(pid_t)> is_own_thread);
   /// `get_removal_id` identifies the listing process, and runs only if a pass may end.
   void record_listing(InodeId directory, pid_t thread, TimePoint now,
                       absl::FunctionRef<uint64_t()> get_removal_id);
@@ -42,6 +50,12 @@ class RemovalTracker {
     uint64_t number;
     bool can_continue;
     TimePoint removal_time;
+  };
+
+  struct Creations {
+    pid_t thread;
+    InodeId first_file;
+    InodeId last_file;
   };
 
   /// Holds the records of the directories that were used last.
@@ -63,6 +77,7 @@ class RemovalTracker {
   std::mutex mutex_;
   uint64_t last_pass_number_ = 0;
   RecentRecords<Pass> passes_;
+  RecentRecords<Creations> creations_;    ///< Since each thread's last listing.
   RecentRecords<pid_t> listing_threads_;  ///< Since the directory's last addition.
 };
 
