@@ -18,6 +18,17 @@
 | A shard accepts about 1,000 conditional commits from one data version, and the other appenders would take turns (reasoned) | An append takes a turn after five refusals instead of two |
 | Raft and the depots' heartbeats shared the mounts' threads | They have I/O threads of their own, and the monitors have a worker thread |
 
+**Result.** Revocations and `get_inodes` requests for each append, on four cores of a machine with a load average of 270 to 480:
+
+| Case | Messages |
+|---|---|
+| 12, 25 and 50 mounts, `O_RDWR` | 13.7, 11.8 and 12.3; before, 29 and 35 with 25 and 50 |
+| 50 mounts, and a leader with at most a twentieth of a core | 19 to 46, of which 4 to 6 are revocations. No relay, election or down depot |
+| 200 mounts, with a stall timeout of 100 ms for any round and without the delay of periodic refreshes | 31.5, and 33.9 with a fifth of a core; before, 133 and 59. No election or down depot |
+
+**Remaining.** While a starved leader lets leases lapse, path walks are uncached and each lapse refreshes the open files. That costs 5 to 8 `get_inodes` a second from each
+mount, so the count grows with the overload's duration, and can exceed the test's 20. Stopping `lease_inode` at its first accepted grant during a lapse had no effect above the noise.
+
 **Test.** `tests/regressions/scale/test_shared_append.py`, `tests/unit/meta_node/revocation_round_test.cpp` and
 `ChannelTest.BusyThreadsDelayNoControlChannelAndNoDepot`. In the simulation, every second node uses rounds for any number of holders.
 

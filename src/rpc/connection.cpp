@@ -255,6 +255,8 @@ Activity Connection::sample_activity() {
   const TimePoint now = Clock::now();
   auto& [contact_time, payload_time, acknowledgment_time] = activity_;
   acknowledgment_time = outgoing_size == 0 ? now : now - info.tcpi_last_ack_recv * 1ms;
+  // If only this end's packets are lost, the peer's own packets still count as acknowledgments.
+  if (info.tcpi_retransmits > 0) acknowledgment_time = {};
   payload_time = std::max(payload_time, paced_time);
   if (has_received_bytes_) contact_time = now - info.tcpi_last_data_recv * 1ms;
   if (has_incomplete_frame_) payload_time = std::max(payload_time, contact_time);

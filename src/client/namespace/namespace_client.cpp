@@ -109,8 +109,12 @@ Result<pb::Inode> NamespaceClient::lease_inode(InodeId inode, std::stop_token st
     if (const auto cached = cache_.find_inode(inode);
         cached && (!cached->has_intent || attempt > 1))
       return *cached->record;
-    auto record = fetch_record(inode, {.stop_token = stop_token, .requires_leases = true});
+    Receipt receipt;
+    auto record = fetch_record(
+        inode, {.stop_token = stop_token, .receipt = &receipt, .requires_leases = true});
     if (!record || attempt == kMaxLeaseAttempts) return record;
+    // The shard will revoke this grant, and no further request would make it valid sooner.
+    if (meta_.awaits_renewal(get_shard(inode)) && receipt->accept({inode})) return record;
   }
 }
 
@@ -119,10 +123,10 @@ Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions optio
   request.add_inodes(inode);
   request.set_waits_for_intents(true);
   Receipt receipt;
-  options.receipt = &receipt;
+  if (options.receipt == nullptr) options.receipt = &receipt;
   auto reply = TRY(meta_.call(op::kGetInodes, get_shard(inode), request, options));
   if (reply.inodes().empty()) return make_posix_error(ESTALE);
-  cache_.store_inode(reply.inodes(0), *receipt);
+  cache_.store_inode(reply.inodes(0), **options.receipt);
   return std::move(*reply.mutable_inodes(0));
 }
 

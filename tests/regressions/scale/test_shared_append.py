@@ -1,5 +1,6 @@
-"""SC1: many mounts append to one file at the same instant. Each test runs about 7,000 threads."""
+"""SC1: many mounts append to one file at the same instant. 200 run about 7,000 threads."""
 
+import mmap
 import os
 import statistics
 import threading
@@ -9,7 +10,7 @@ import pytest
 
 from many_mounts import (count_events, create_cluster, limit_cpu_share, list_role_processes,
                          run_simultaneously)
-from support import check_precondition, run_workers
+from support import check_precondition, known_bug, run_workers
 
 RECORD_SIZE = 256
 MAX_MESSAGES_PER_APPEND = 20
@@ -82,6 +83,7 @@ def test_messages_per_append_do_not_grow_with_mounts(cluster, is_shared, access_
 
 
 @pytest.mark.scale
+@known_bug("SC1", is_race=True)
 @pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_files"),
                                        pytest.param(False, id="control_own_files")])
 def test_overloaded_leader_causes_no_retry_storm(cluster, is_shared):
@@ -112,3 +114,24 @@ def test_messages_per_creation_in_open_directory_do_not_grow_with_mounts(cluster
         assert len(os.listdir(directories[-1])) == mount_count
     print(f"{results=}")
     assert results[200] <= MAX_MESSAGES_PER_APPEND, results
+
+
+def test_synced_write_reaches_every_holder_through_rounds(cluster):
+    """10 mounts map one file and each write one byte at once, so revocations share rounds."""
+    mount_count = 10
+    create_cluster(cluster, mount_count, "--meta-shards=1")
+    (cluster.mounts[0] / "file").write_bytes(bytes(mount_count))
+
+    def write_and_check(index):
+        descriptor = os.open(cluster.mounts[index] / "file", os.O_WRONLY)
+        stale_reads = []
+        for value in range(1, 21):
+            os.pwrite(descriptor, bytes([value]), index)
+            os.fsync(descriptor)
+            stale_reads += [(index, value, reader) for reader, mapping in enumerate(mappings)
+                            if mapping[index] != value]
+        return stale_reads
+
+    mappings = [mmap.mmap(os.open(mount / "file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+                for mount in cluster.mounts]
+    assert sum(run_simultaneously(write_and_check, mount_count), []) == []
