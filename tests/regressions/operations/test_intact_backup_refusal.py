@@ -5,8 +5,8 @@ import pytest
 from backups import (ARCHIVER, create_released_cluster, destroy_metadata, erase_data_directory,
                      get_status, list_names, upgrade_processes, wait_for_format_version,
                      wait_for_restore_point)
-from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
-                     wait_until)
+from support import (KIB, check_precondition, find_read_error, known_bug, make_content,
+                     make_depot_option, wait_until)
 
 OPTIONS = ("--no-throttle", "--depot-capacity=128MiB", "--archiver", "--migrators=1",
            "--meta-nodes=1", "--meta-shards=1", make_depot_option(3))
@@ -51,6 +51,18 @@ def test_depot_outage_before_metadata_loss_keeps_backup_valid(cluster, stopped_c
     wait_for_held_bytes(cluster)
     cluster.stop_processes(*list_names(cluster, "depot")[:stopped_count])
     result = restore_intact_backup(cluster, path, timeout=15)
+    assert result.returncode == 0, result.stderr
+
+
+@known_bug("NB4")
+def test_outage_of_a_minority_of_depots_keeps_backup_valid(cluster):
+    cluster.create(*OPTIONS[:-1], make_depot_option(7))
+    path = archive_file(cluster)
+    names = cluster.list_fragment_depots(path)
+    path.unlink()
+    wait_for_held_bytes(cluster)
+    cluster.stop_processes(*names)
+    result = restore_intact_backup(cluster, path, timeout=60)
     assert result.returncode == 0, result.stderr
 
 
