@@ -18,7 +18,7 @@ namespace {
 
 /// The depot inspects each listed file, which may take a seek.
 constexpr uint32_t kListingPageSize = 256;
-/// A depot that is silent fails sooner, by the channel's own timeout.
+/// A silent depot fails sooner, unless the map shows it as up and its handshake is pending.
 constexpr Duration kDepotTimeout = 30s;
 constexpr Duration kShardTimeout = 30s;
 constexpr size_t kConcurrentDepotCount = 16;

@@ -1,0 +1,13 @@
+# NS2: a one-way partition marks a healthy depot as down (open)
+
+**Found by.** An independent, model-run test.
+
+**Symptom.** If only a depot's packets to the leader of shard 0 are lost, its relay starts after 2.6 to 4.3 s. It became `down` in 9 of 19 partitions, and in 6 of 19 with
+release cba6541.
+
+**Cause (from reading).** The reply to a heartbeat that the node already held still arrives. `NodeLink::record_reply` then moves the deadline 3.3 s ahead, although the depot's
+own call is unanswered.
+
+**Fix to try.** Keep the short deadline while a call is outstanding.
+
+**Test.** `tests/regressions/scale/test_depot_in_one_way_partition.py`, an expected failure.
