@@ -5,7 +5,7 @@
 | ID | How it showed | Cause | Fix |
 |---|---|---|---|
 | NT1 | Root's `snapshot restore` wrote through a symbolic link that a user had put in the live path | The source now resolved in the snapshot, but its text was opened as the default target in the live tree | The opened directory must have that very path |
-| NT2 | `snapshot restore` failed in an append-only directory, and left a partial name | Such a directory forbids the rename | The copy starts in the directory above |
+| NT2 | `snapshot restore` failed in an append-only directory, and left a partial name | Such a directory forbids the rename | The copy starts in the directory above. **Still open** for a user who cannot write that one: the only other way is a partial copy under the final name |
 | NT3 | A job's old journal returned if another process had listed the directory before the job's `rmtree` | Any listing hid the earlier additions | An addition marks each pass, and only the remover's own listing counts |
 | NT4 | An owner's tree in a closed directory returned empty | Each directory below a hidden one got a path of its own | A removed directory whose entry the caller sees keeps its name |
 | NT5 | A restore omitted other users' files without a word | It counted only the caller's listing | It reports directories that may have hidden entries |
@@ -20,6 +20,6 @@
 | NT14 | After `rm -r out; mkdir out` and a later `rm out/*`, the older files returned | The directory's removal always won | A later removal of one of its names makes the choice ambiguous |
 | NT15 | An old `db-wal` returned beside a new `db`, and overwrote its commits | Names were merged one by one | A name that extends a taken one stays in the trash |
 | NT16 | `incremental-rsync` accepted a new disk with only `lost+found` | Any name passed its check | The target must have one of the source's earlier names |
-| NT17 | After a clock's step, a file of the older directory counted as newest | Entries of different directories were ordered by wall time | Their directories' entries order them. A repeated restore still compares wall times with the versions that remain |
+| NT17 | After a clock's step, a file of the older directory counted as newest | Entries of different directories were ordered by wall time | Their directories' entries order them. **Still open:** a repeated restore compares wall times with the versions that remain |
 
 **Tests:** Each has one in `tests/regressions/retention`.

@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from support import USER_ID, create_directory, format_result, make_depot_option, run_command
+from support import (USER_ID, create_directory, format_result, known_bug, make_depot_option,
+                     run_command)
 
 
 def create_cluster(cluster):
@@ -37,3 +38,15 @@ def test_restore_into_append_only_directory(cluster, flag):
     result = cluster.run_exnode("snapshot", "restore", "daily", logs / "audit", "--to",
                                 logs / "audit.old", check=False)
     assert sorted(os.listdir(logs)) == ["audit", "audit.old"], format_result(result)
+
+
+@known_bug("NT2")
+def test_user_restores_into_append_only_home(cluster):
+    """The owner of an append-only directory needs no right in the directory above."""
+    home = create_directory(create_cluster(cluster) / "home", USER_ID)
+    (home / "audit").write_text("content")
+    cluster.run_exnode("snapshot", "create", "daily")
+    run_command("chattr", "+a", home)
+    result = cluster.run_exnode("snapshot", "restore", "daily", home / "audit", "--to",
+                                home / "audit.old", user=USER_ID, check=False)
+    assert sorted(os.listdir(home)) == ["audit", "audit.old"], format_result(result)

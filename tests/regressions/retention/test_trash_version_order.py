@@ -5,7 +5,7 @@ import struct
 
 import pytest
 
-from support import make_depot_option, run_command
+from support import known_bug, make_depot_option, run_command
 
 
 def set_clock_offset(cluster, offset_seconds):
@@ -27,3 +27,17 @@ def test_restore_takes_newest_version(cluster, offset_seconds):
     cluster.run_exnode("trash", "restore", "work/file")
     content = (cluster.mounts[0] / "work/file").read_text()
     assert content == "new\n", f"{content=}"
+
+
+@known_bug("NT17")
+def test_repeated_restore_adds_no_older_tree(cluster):
+    cluster.environment = os.environ | {"LD_PRELOAD": str(cluster.binary.parent / "fault_shim.so")}
+    cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(3))
+    cluster.run_exnode("trash", "enable", ".")
+    for name, offset in ("old", 3600), ("new", 0):
+        set_clock_offset(cluster, offset)
+        run_command("sh", "-ec", f"mkdir work; touch work/{name}; rm -r work",
+                    cwd=cluster.mounts[0])
+    for _ in range(2):
+        cluster.run_exnode("trash", "restore", "work", check=False)
+    assert os.listdir(cluster.mounts[0] / "work") == ["new"]
