@@ -114,8 +114,8 @@ def test_backup_stays_restorable_after_its_own_restore_is_accepted(cluster, has_
     expect_restore(cluster, path)
 
 
-def test_node_that_received_a_checkpoint_refuses_a_detached_backup(cluster):
-    """The node has neither applied the command nor kept its credentials_dir."""
+def test_emptied_node_refuses_a_detached_backup(cluster):
+    """The node has lost its data_dir and its marker, and catches up from its peers."""
     cluster.create("--no-throttle", "--archiver", "--meta-shards=1", make_depot_option(3))
     wait_for_restore_point(cluster)
     cluster.stop_processes(ARCHIVER)
