@@ -4,8 +4,10 @@
 
 **Cause.** Only OPEN kept an inode from deletion. The limit slept for up to 1 s between LOOKUP and OPEN, in both of the kernel's attempts.
 
-**Fix.** A request that a limit delays holds its inode until 1 s after that delay.
+**Fix.** A delayed request without a handle holds its inode until 250 ms after that delay, or until the same user removes the file.
 
-**Test.** `tests/regressions/mount/test_limited_open.py`.
+**What failed.** The first version held it for 1 s after every delayed request. An independent, model-run test then got a false `EDQUOT` in 15 of 30 writes after a removal (NW1).
 
-**Cost.** A timer for each delayed request, and a removed file's space is freed up to 2 s later.
+**Test.** `test_limited_open.py` and `test_limited_quota_release.py` in `tests/regressions/mount/`.
+
+**Cost.** If another user or mount removes the file meanwhile, its quota is freed up to 1.5 s later.

@@ -45,7 +45,9 @@ struct OpenFile final : Handle {
   /// The last result of watch_submitter.
   struct {
     std::mutex mutex;
+    std::atomic<pid_t> thread = 0;  ///< Of the last write that detect_ring_registration has seen.
     pid_t process = 0;
+    bool is_shared = false;  ///< Several processes have written.
     client::CancellationCheck::weak_type has_exited;
   } submitter;
   /// Opened by open_by_handle_at, as a file server does. Its clients share the handle, but only one

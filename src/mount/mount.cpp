@@ -215,12 +215,11 @@ class Mount final : public Daemon {
 
   /// A call that has looked a file up must still find it after the delays of its later requests.
   /// Returns false once the mount stops.
-  bool keep_delayed_inode(NodeId node, Duration delay) {
-    constexpr Duration kNextRequestDelay = 1s;
-    if (state_->open_inodes.add_reference(node)) {
-      state_->timers.post_after(delay + kNextRequestDelay,
-                                [this, node] { state_->open_inodes.release(node); });
-    }
+  bool keep_delayed_inode(const Call& call, NodeId node, Duration delay) {
+    constexpr Duration kNextRequestDelay = 250ms;
+    // The other requests have a handle.
+    if (call.call_class == CallClass::kQuery || call.call_class == CallClass::kChange)
+      state_->open_inodes.add_hold(node, call.user, Clock::now() + delay + kNextRequestDelay);
     return !state_->shutdown.stop_requested();
   }
 

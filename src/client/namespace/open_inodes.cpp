@@ -50,15 +50,24 @@ OpenInodes::~OpenInodes() {
   meta_.set_unlinked_handler({});
 }
 
-Status OpenInodes::add_reference(InodeId inode) {
+void OpenInodes::add_hold(InodeId inode, uint32_t user, TimePoint expiry) {
   const std::lock_guard lock(mutex_);
-  if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
-  ++references_[inode].count;
-  return {};
+  TimePoint& current = hold_expiries_[{inode, user}];
+  current = std::max(current, expiry);
+}
+
+void OpenInodes::remove_holds(const pb::MutationReply& reply, uint32_t user) {
+  const std::lock_guard lock(mutex_);
+  hold_expiries_.erase({reply.inode().id(), user});
+  for (const pb::Inode& record : reply.changed_inodes()) hold_expiries_.erase({record.id(), user});
 }
 
 Result<pb::Inode> OpenInodes::acquire(InodeId inode, std::stop_token stop_token) {
-  TRY(add_reference(inode));
+  {
+    const std::lock_guard lock(mutex_);
+    if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
+    ++references_[inode].count;
+  }
   auto record = names_.get_inode(inode, std::move(stop_token));
   if (!record) release(inode);
   return record;
@@ -119,6 +128,8 @@ void OpenInodes::run(std::stop_token stop_token) {
       notices.swap(notices_);
       for (const ShardId shard : signalled_shards_) shards_[shard].needs_report = true;
       signalled_shards_.clear();
+      std::erase_if(hold_expiries_,
+                    [now = Clock::now()](const auto& hold) { return hold.second <= now; });
       for (const InodeId inode : std::exchange(closed_inodes_, {})) {
         shards_[get_shard(inode)].unchecked_inodes.insert(inode);
       }
@@ -189,6 +200,10 @@ bool OpenInodes::remove_closed_inodes(ShardState& state) {
     if (const auto entry = references_.find(inode); entry != references_.end()) {
       entry->second.is_held = true;
       return true;
+    }
+    if (const auto hold = hold_expiries_.lower_bound({inode, 0});
+        hold != hold_expiries_.end() && hold->first.first == inode) {
+      return false;
     }
     if (released_inodes_.get_generation_size() >= kReleasedGenerationSize) {
       released_inodes_.start_generation();

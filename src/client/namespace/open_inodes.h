@@ -23,9 +23,11 @@ class OpenInodes {
   /// Keeps `inode` from deletion until the matching release, and returns its record. Fails with
   /// ESTALE if this client has allowed its deletion.
   Result<pb::Inode> acquire(InodeId inode, std::stop_token stop_token);
-  /// As acquire, without the record.
-  Status add_reference(InodeId inode);
   void release(InodeId inode);
+  /// Keeps `inode` from deletion until `expiry`, for a call of `user` that may open it.
+  void add_hold(InodeId inode, uint32_t user, TimePoint expiry);
+  /// For a removal by `user`, whose quota must be free at once. Ends that user's hold.
+  void remove_holds(const pb::MutationReply& reply, uint32_t user);
   /// Must span a command that creates a file on `shard`, and its acquire, on this thread. Until the
   /// result is destroyed, reports to that shard wait briefly, as another client may have unlinked
   /// the file.
@@ -68,6 +70,7 @@ class OpenInodes {
   std::mutex mutex_;
   std::condition_variable_any signalled_;
   absl::flat_hash_map<InodeId, References> references_;
+  std::map<std::pair<InodeId, uint32_t>, TimePoint> hold_expiries_;  ///< By inode and user.
   std::vector<InodeId> closed_inodes_;
   /// Recently reported as closed. An open follows its lookup closely, so older ones do not matter.
   GenerationalMap<InodeId, std::monostate> released_inodes_;

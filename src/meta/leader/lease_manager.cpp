@@ -8,6 +8,13 @@
 #include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
+namespace {
+
+/// A declaration that has waited this long for one intent must be repeated. Mounts that were paused
+/// or cut off together would otherwise each stall the file for a timeout.
+constexpr Duration kMaxCommitIntentWait = 500ms;
+
+}  // namespace
 
 LeaseManager::LeaseManager(LeaderTerm& term)
     : term_(term),
@@ -50,8 +57,12 @@ void LeaseManager::declare_commit_intent(SessionId session, LeaseKey key, Durati
                                          PendingReply caller) {
   if (term_.is_stopped) return term_.mutex.defer([unanswered = std::move(caller)] {});
   if (intents_.has_conflict(key, session)) {
-    auto declare = [this, session, key, timeout, caller = std::move(caller)]() mutable {
-      declare_commit_intent(session, key, timeout, std::move(caller));
+    auto declare = [this, session, key, timeout, start_time = Clock::now(),
+                    caller = std::move(caller)]() mutable {
+      if (Clock::now() - start_time < kMaxCommitIntentWait)
+        return declare_commit_intent(session, key, timeout, std::move(caller));
+      auto error = make_error(ErrorCode::kBusy, "inode {} has had another intent", key.inode);
+      term_.mutex.defer(bind_reply(std::move(caller), make_reply(std::move(error))));
     };
     return intents_.wait_for_intents(key, session, term_.make_locked(std::move(declare)));
   }

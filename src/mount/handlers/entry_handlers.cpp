@@ -180,6 +180,7 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
   if (kIsDirectory) request.mount.directory_nodes.record_removal({request.node, name}, start_time);
   request.mount.recent_lookups.remove_name({directory, name}, reply.inode().id());
   request.mount.removed_inodes.add_records(reply);
+  request.mount.open_inodes.remove_holds(reply, request.caller.uid);
   request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, name);
   return {};
@@ -231,6 +232,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   mount.recent_lookups.move_name(source, target, reply.inode().id());
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
+  mount.open_inodes.remove_holds(reply, request.caller.uid);
   mount.inode_count.invalidate_count();
   const auto exchanged_inode = (flags & RENAME_EXCHANGE)
                                    ? std::optional(find_exchanged_inode(request, source))

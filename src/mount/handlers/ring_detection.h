@@ -13,7 +13,8 @@ bool may_be_opened_by_ring(const Request& request);
 void detect_ring_registration(const Request& request, OpenFile& file, const Transfer& write);
 
 /// For a write on a handle with `may_close_without_flush`, for which an exit may not wait. Returns
-/// a check of whether the caller's process has exited, or null if that process is not visible.
+/// a check of whether the caller's process has exited, or null if that process is not visible. An
+/// unknown process of an exited thread counts as exited.
 client::CancellationCheck watch_submitter(const Request& request, OpenFile& file);
 
 }  // namespace exnode::mount

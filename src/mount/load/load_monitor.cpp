@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "mount/fuse/fuse_channel.h"
+#include "mount/process/caller_inspector.h"
 
 namespace exnode::mount {
 namespace {
@@ -76,11 +77,16 @@ void LoadMonitor::CallScope::admit_call(Call& call, uint64_t byte_count) {
                                              transfer_count * UserThrottle::kMaxDelay);
   call.exceeds_operation_limit = delay.for_operations > Duration::zero();
   call.exceeds_byte_limit = delay.for_bytes > Duration::zero();
+  // The thread of an asynchronous write can exit during the delay.
+  if (is_counted && call.call_class == CallClass::kWrite &&
+      (call.exceeds_operation_limit || call.exceeds_byte_limit)) {
+    process_ = CallerInspector(thread_).get_process_id();
+  }
   for (Duration remainder = std::max(delay.for_operations, delay.for_bytes);
        remainder > Duration::zero() && throttle.has_limit(call.user);
        remainder -= UserThrottle::kMaxDelay) {
     const Duration duration = std::min(remainder, UserThrottle::kMaxDelay);
-    if (!monitor_.observe_delay_(node_, duration)) break;
+    if (!monitor_.observe_delay_(call, node_, duration)) break;
     std::this_thread::sleep_for(duration);
   }
   if (is_counted) monitor_.count_delayed_transfers(thread_, -1);

@@ -26,6 +26,8 @@ class LoadMonitor {
 
     /// Returns how many of the `length` bytes this thread's COPY_FILE_RANGE may copy.
     static size_t limit_copy_length(size_t length);
+    /// Returns the process that sent this thread's WRITE if a limit has delayed that, and else 0.
+    static pid_t get_delayed_process() { return current_ != nullptr ? current_->process_ : 0; }
     static void record_copied_bytes(size_t byte_count);
     /// Counts a call that this thread's control request makes, and waits while its caller is over
     /// a limit.
@@ -40,6 +42,7 @@ class LoadMonitor {
     const uid_t user_;
     const pid_t thread_;
     const uint64_t node_;
+    pid_t process_ = 0;
     bool is_direct_transfer_ = false;
     std::optional<Call> call_;
     TimePoint start_time_;
@@ -48,7 +51,7 @@ class LoadMonitor {
 
   /// Called with the node of a request before it waits for the given time. Returns false if the
   /// request must not wait.
-  using DelayObserver = std::function<bool(uint64_t, Duration)>;
+  using DelayObserver = std::function<bool(const Call&, uint64_t, Duration)>;
 
   LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,
               const std::filesystem::path& mount_point, DelayObserver observe_delay);
