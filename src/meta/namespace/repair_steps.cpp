@@ -10,6 +10,7 @@
 #include "meta/namespace/quotas.h"
 #include "meta/namespace/transactions.h"
 #include "meta/namespace/unlinked_inodes.h"
+#include "meta/projects/assignment.h"
 
 namespace exnode::meta {
 namespace {
@@ -182,6 +183,12 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
       state.set_is_frozen(false);
       state.set_is_cancelled(true);
       break;
+    case Request::STEP_SET_PROJECT:
+      if (context.format_version >= kProjectRepairFormatVersion) {
+        TRY(set_projects(context, request));
+        break;
+      }
+      [[fallthrough]];
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown repair step {}", int{request.step()});
   }

@@ -127,6 +127,25 @@ pb::AssignmentProgress load_assignment_progress(const Reader& store) {
       .value_or(pb::AssignmentProgress());
 }
 
+Status set_projects(CommandContext& context, const pb::RepairNamespaceRequest& request) {
+  if (load_assignment_progress(context.store).assignment().number() != request.assignment_number())
+    return make_error(ErrorCode::kConflict, "a project was created or deleted during the repair");
+  context.store.erase(make_project_key(ProjectTable::kDeletedProjects, {request.project()}));
+  for (const InodeId id : request.inodes()) {
+    auto inode = find_inode(context.store, id);
+    if (!inode) continue;
+    const Key root_key = make_project_key(ProjectTable::kRoots, {id});
+    if (id == request.project_root()) {
+      context.store.put(root_key, {});
+    } else if (S_ISDIR(inode->mode())) {
+      context.store.erase(root_key);
+    }
+    set_inode_project(context.store, *inode, request.project());
+    store_inode_policy(context, *inode);
+  }
+  return {};
+}
+
 void register_assignment(Registry& registry) {
   registry.add_command(op::kAssignInodes, assign_inodes);
   registry.add_query(op::kGetAssignmentProgress, get_progress);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/registry.h"
+#include "proto/namespace_repair.pb.h"
 #include "protocol/operations/project.h"
 
 /// The replicated half of an assignment on each shard. No rename or link crosses a project's
@@ -10,6 +11,12 @@ namespace exnode::meta {
 
 /// A command event: the shard has a new scan or forward.
 struct AssignmentTaskAdded {};
+
+/// From this version on, a namespace repair also corrects the inodes' projects.
+inline constexpr uint32_t kProjectRepairFormatVersion = 5;
+
+/// Applies pb::RepairNamespaceRequest::STEP_SET_PROJECT.
+Status set_projects(CommandContext& context, const pb::RepairNamespaceRequest& request);
 
 void register_assignment(Registry& registry);
 

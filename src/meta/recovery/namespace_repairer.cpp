@@ -17,6 +17,8 @@
 #include "meta/namespace/link_moves.h"
 #include "meta/namespace/names.h"
 #include "meta/namespace/repair_steps.h"
+#include "meta/projects/assignment.h"
+#include "meta/recovery/project_repair.h"
 #include "protocol/operations/namespace_repair.h"
 #include "protocol/operations/quota.h"
 
@@ -114,6 +116,13 @@ class RepairRun {
       TRY(run_pass());
     }
     TRY(verify_freeze());
+    if (client_.get_cluster()->get_map().format_version() >= kProjectRepairFormatVersion) {
+      TRY(repair_projects(client_, options_, has_assigned_inodes_,
+                          [&](ShardId shard, const Request& request) -> Status {
+                            TRY(run_step(shard, Request::STEP_SET_PROJECT, request));
+                            return {};
+                          }));
+    }
     // This comes last, so that the locks still hide half-applied transactions after a cancellation.
     for (const InodeId directory : locked_directories_)
       TRY(change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {directory}));
@@ -218,6 +227,7 @@ class RepairRun {
         client_, options_,
         {.handle_inode = [&](const pb::Inode& inode) -> Status {
            if (!S_ISDIR(inode.mode()) && inode.link_count() > 1) TRY(add_linked_file(inode.id()));
+           has_assigned_inodes_ |= inode.project() != 0;
            if (inode.locked_entry_count() != 0) locked_directories_.insert(inode.id());
            return {};
          },
@@ -552,6 +562,7 @@ class RepairRun {
   std::set<ShardId> outdated_shards_;  ///< Those that are known to have lost changes.
   const uint64_t run_id_ = generate_random_id();
   uint64_t change_count_ = 0;
+  bool has_assigned_inodes_ = false;  ///< Some inode has a project.
   std::set<InodeId> locked_directories_;
   uint32_t referenced_shard_count_ = 0;
 };

@@ -34,7 +34,7 @@ inline constexpr Operation<pb::ChangeProjectRequest, pb::ProjectAssignment> kDel
     {1471, "delete_project", Kind::kCommand, kAdmin | kRootUser, kProjectFormatVersion},
     kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::ListProjectsReply> kListProjects{
-    {1472, "list_projects", Kind::kQuery, kAdmin | kUser}, kCacheNeutral};
+    {1472, "list_projects", Kind::kQuery, kMeta | kAdmin | kUser}, kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::ProjectState> kGetProjectState{
     {1473, "get_project_state", Kind::kQuery, kMount | kAdmin | kUser}, kCacheNeutral};
 inline constexpr Operation<pb::ProjectAssignment, pb::Empty> kFinishAssignment{

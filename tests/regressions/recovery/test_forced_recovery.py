@@ -92,7 +92,6 @@ def test_listed_snapshot_is_readable_or_marked(cluster, is_survivor_behind):
         f"{outcomes=}, problems={status['problems']}")
 
 
-@known_bug("J31")
 @pytest.mark.parametrize("is_survivor_behind", [pytest.param(True, id="lost_scan"),
                                                 pytest.param(False, id="control")])
 def test_project_charges_files_after_recovery(cluster, is_survivor_behind):
