@@ -50,6 +50,14 @@ InodeId find_followed_inode(const pb::MetaRequest& request) {
   return is_match ? query.inodes(0) : 0;
 }
 
+/// Adds `elapsed` to the age in a request of op::kWaitForLock, by which the leader orders waiters.
+void add_wait_time(pb::MetaRequest& request, Duration elapsed) {
+  pb::LockRequest wait;
+  if (!wait.ParseFromString(request.body())) return;
+  wait.set_waited_us(wait.waited_us() + elapsed / 1us);
+  request.set_body(wait.SerializeAsString());
+}
+
 pb::LineagePosition get_reply_position(const pb::MetaRequest& request, const pb::MetaReply& reply) {
   if (reply.has_position()) return reply.position();
   pb::LineagePosition position = request.seen_position();
@@ -209,6 +217,8 @@ void ShardClient::send_call(CallId id, Call& call) {
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
   if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
   const TimePoint now = Clock::now();
+  if (call.operation.id == op::kWaitForLock.id)
+    add_wait_time(call.request, now - std::max(call.start_time, call.mark.send_time));
   route_.node->expect_reply(now);
   call.mark = leases_->mark_request(now);
   // An abandoned command may still change a value without a revocation, being the client's own.

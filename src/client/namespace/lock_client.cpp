@@ -12,6 +12,8 @@ constexpr Duration kMaxReleaseDelay = 250ms;
 constexpr int kMaxReleaseWaits = 16;
 constexpr Duration kReleaseRetryInterval = 100ms;
 constexpr Duration kWaitReportInterval = 500ms;
+/// After a signal, the same request within this time continues the interrupted wait.
+constexpr Duration kWaitRestartTimeout = 100ms;
 constexpr Duration kWaitReportTimeout = 2s;
 constexpr Duration kContentionPeriod = 10s;
 
@@ -91,6 +93,7 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
   wait_for_former_owner(file, lock, stop_token);
   std::unique_lock guard(mutex_);
   const HolderPointer holder = find_holder(file, lock);
+  if (is_unlock) interrupted_waits_.erase(lock.owner());  // That may have ended its cycle.
   guard.unlock();
   if (is_unlock && !holder) return file.contents->check_session(stop_token);
   Status saved;
@@ -187,28 +190,59 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uin
                                  std::stop_token stop_token, std::stop_token wait_stop_token) {
   const bool can_wait = waiters_.has_capacity({.owner = user});
   const FairShare::Charge charge(waiters_, {.owner = user}, can_wait ? 1 : 0);
-  const uint64_t wait_id = ++last_wait_id_;
-  const auto is_deadlocked = std::make_shared<std::atomic<bool>>();
-  const TimePoint start_time = Clock::now();
-  TimePoint report_time = start_time + kWaitReportInterval;
+  Wait wait = start_wait(file, lock);
+  bool has_conflict = false;
   for (bool is_blocked = can_wait && should_queue(file, lock);;) {
-    if (!is_blocked || *is_deadlocked) {
+    if (!is_blocked || *wait.is_deadlocked) {
       Status status = set_lock(file, lock, stop_token);
       if (status || status.error().posix_errno != EAGAIN) return status;
+      has_conflict = true;
     }
     if (!can_wait) return make_posix_error(ENOLCK);
-    if (*is_deadlocked) return make_posix_error(EDEADLK);
-    if (!lock.is_flock() && Clock::now() >= report_time) {
-      TRY(report_wait(file, lock, wait_id, is_deadlocked, wait_stop_token));
-      report_time = Clock::now() + kWaitReportInterval;
+    if (*wait.is_deadlocked) return make_posix_error(EDEADLK);
+    const Result<pb::LockWaitReply> reply = wait_for_turn(file, lock, wait, wait_stop_token);
+    if (!reply && wait_stop_token.stop_requested()) {
+      // A signal interrupts only a wait for another owner.
+      Status status = has_conflict ? make_posix_error(EAGAIN) : set_lock(file, lock, stop_token);
+      if (status || status.error().posix_errno != EAGAIN) return status;
+      save_interrupted_wait(file, lock, wait);
     }
-    pb::LockRequest request = make_request(file.inode, lock);
-    request.set_waited_us((Clock::now() - start_time) / 1us);
-    const pb::LockWaitReply reply = TRY(meta_.call(op::kWaitForLock, get_shard(file.inode), request,
-                                                   make_options(file, wait_stop_token)));
-    if (reply.has_waited() || !is_blocked) record_contention(file.inode);
-    is_blocked = reply.is_blocked();
+    if (!reply) return std::unexpected(reply.error());
+    if (reply->has_waited() || !is_blocked) record_contention(file.inode);
+    is_blocked = reply->is_blocked();
+    has_conflict |= is_blocked;
   }
+}
+
+Result<pb::LockWaitReply> LockClient::wait_for_turn(const File& file, const pb::FileLock& lock,
+                                                    Wait& wait, const std::stop_token& stop_token) {
+  if (!lock.is_flock() && Clock::now() >= wait.report_time) {
+    TRY(report_wait(file, lock, wait.id, wait.is_deadlocked, stop_token));
+    wait.report_time = Clock::now() + kWaitReportInterval;
+  }
+  pb::LockRequest request = make_request(file.inode, lock);
+  request.set_waited_us((Clock::now() - wait.start_time) / 1us);
+  return meta_.call(op::kWaitForLock, get_shard(file.inode), request,
+                    make_options(file, stop_token));
+}
+
+LockClient::Wait LockClient::start_wait(const File& file, const pb::FileLock& lock) {
+  const TimePoint now = Clock::now();
+  const std::lock_guard guard(mutex_);
+  const auto entry = interrupted_waits_.extract(lock.owner());
+  if (entry && now < entry.mapped().expiry &&
+      entry.mapped().request == make_request(file.inode, lock).SerializeAsString())
+    return std::move(entry.mapped().wait);
+  return {++last_wait_id_, now, now + kWaitReportInterval, std::make_shared<std::atomic<bool>>()};
+}
+
+void LockClient::save_interrupted_wait(const File& file, const pb::FileLock& lock, Wait wait) {
+  const TimePoint now = Clock::now();
+  const std::lock_guard guard(mutex_);
+  absl::erase_if(interrupted_waits_, [&](const auto& entry) { return entry.second.expiry <= now; });
+  interrupted_waits_[lock.owner()] = {std::move(wait),
+                                      make_request(file.inode, lock).SerializeAsString(),
+                                      now + kWaitRestartTimeout};
 }
 
 bool LockClient::should_queue(const File& file, const pb::FileLock& lock) {

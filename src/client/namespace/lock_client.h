@@ -87,6 +87,19 @@ class LockClient {
   };
   using HolderPointer = std::shared_ptr<Holder>;
 
+  /// A blocking call, which the kernel may repeat after each signal.
+  struct Wait {
+    uint64_t id = 0;
+    TimePoint start_time;
+    TimePoint report_time;  ///< Of the next report_wait().
+    std::shared_ptr<std::atomic<bool>> is_deadlocked;
+  };
+  struct InterruptedWait {
+    Wait wait;
+    std::string request;  ///< A pb::LockRequest.
+    TimePoint expiry;
+  };
+
   /// Calls `send` and returns the conflicting lock. close returns before the kernel releases a
   /// description, so a conflict with one that this mount is releasing is waited out.
   Result<std::optional<pb::FileLock>> find_conflict(absl::FunctionRef<Result<pb::LockReply>()> send,
@@ -104,6 +117,11 @@ class LockClient {
                                         const std::stop_token& stop_token);
   /// Returns whether a blocking request should wait for its turn before it tries `lock`.
   bool should_queue(const File& file, const pb::FileLock& lock);
+  /// Continues the owner's interrupted wait for `lock`, if there is one.
+  Wait start_wait(const File& file, const pb::FileLock& lock);
+  void save_interrupted_wait(const File& file, const pb::FileLock& lock, Wait wait);
+  Result<pb::LockWaitReply> wait_for_turn(const File& file, const pb::FileLock& lock, Wait& wait,
+                                          const std::stop_token& stop_token);
   void record_contention(InodeId inode);
   /// Tells shard 0 which owners block the call `wait_id`, without waiting for that shard. Sets
   /// `is_deadlocked` later if the call must fail.
@@ -128,7 +146,8 @@ class LockClient {
   absl::flat_hash_map<ShardId, SessionId> sessions_;  ///< The newest with a lock request.
   /// Until when the files count as contended, by inode number. A collision costs a request.
   std::array<TimePoint, 251> contention_expiries_{};
-  std::atomic<uint64_t> last_wait_id_ = 0;
+  absl::flat_hash_map<uint64_t, InterruptedWait> interrupted_waits_;  ///< By owner.
+  uint64_t last_wait_id_ = 0;
   FairShare waiters_{kMaxWaiterCount};
   std::stop_source shutdown_;
   TaskPool background_releases_{/*max_thread_count=*/1024, "lock-release"};

@@ -27,6 +27,9 @@ constexpr size_t kMaxBlockerCount = 256;
 constexpr Duration kMaxWait = 800ms;
 /// How long the later waiters leave a free range to one that has been woken.
 constexpr Duration kTurnTimeout = 100ms;
+/// How long a new leader gives no turn for a file that was awaited before its term, so that the
+/// other waiters can arrive.
+constexpr Duration kQueueRebuildTime = 500ms;
 
 /// The event of a change that may have freed a range of `inode`.
 struct LocksChanged {
@@ -159,14 +162,18 @@ class LockWaitService : public LeaderService {
     auto lock = normalize_lock(request.lock(), caller.session);
     if (!lock) return callback(std::unexpected(lock.error()));
     const InodeId inode = request.inode();
+    const TimePoint now = context_.get_time();
+    const std::chrono::microseconds age(std::min<uint64_t>(request.waited_us(), kMaxAge / 1us));
+    if (now - age < start_time_ && now < start_time_ + kQueueRebuildTime)
+      rebuilt_queues_.insert(inode);
+    if (try_announce_turn(inode, get_owner(*lock))) return callback(make_reply(false));
+    remove_absent_waiter(inode, get_owner(*lock));
     if (end_turns(inode, get_owner(*lock))) wake_waiters(inode);
     if (try_start_turn(inode, load_locks(*context_.get_snapshot(), inode), *lock))
       return callback(pb::LockWaitReply());
     if (waiters_.size() >= kMaxWaiterCount) {
       return callback(make_error(ErrorCode::kBusy, "{} lock waits are pending", waiters_.size()));
     }
-    const TimePoint now = context_.get_time();
-    const std::chrono::microseconds age(std::min<uint64_t>(request.waited_us(), kMaxAge / 1us));
     const auto waiter = waiters_.emplace(
         QueuePosition{inode, now - age},
         Waiter{std::move(*lock), now + kMaxWait, std::move(callback), ++last_sequence_});
@@ -178,14 +185,24 @@ class LockWaitService : public LeaderService {
   void tick() override {
     const TimePoint now = context_.get_time();
     std::set<InodeId> inodes;
+    if (now >= start_time_ + kQueueRebuildTime) inodes.swap(rebuilt_queues_);
     std::erase_if(turns_, [&](const auto& entry) {
       if (entry.second.deadline <= now) inodes.insert(entry.first);
       return entry.second.deadline <= now;
     });
     for (const InodeId inode : inodes) wake_waiters(inode);
     for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-      waiter = waiter->second.deadline <= now ? end_wait(waiter, make_reply(/*is_blocked=*/true))
-                                              : std::next(waiter);
+      Waiter& entry = waiter->second;
+      if (entry.deadline <= now && !entry.callback) {
+        waiter = erase_waiter(waiter);
+        continue;
+      }
+      if (entry.deadline <= now) {
+        answer_waiter(waiter, make_reply(/*is_blocked=*/true));
+        entry.deadline = now + kTurnTimeout;
+        absent_waiters_[{waiter->first.first, get_owner(entry.lock)}] = waiter;
+      }
+      ++waiter;
     }
   }
 
@@ -196,21 +213,24 @@ class LockWaitService : public LeaderService {
   }
 
  private:
+  using Owner = std::pair<SessionId, uint64_t>;
   struct Waiter {
     pb::FileLock lock;
     TimePoint deadline;
+    /// Empty after kMaxWait: the entry then keeps the position until the client has asked again.
     ReplyCallback<pb::LockWaitReply> callback;
     uint64_t sequence = 0;
-    bool has_closed_cycle = false;
+    std::vector<Owner> suspected_owners;  ///< The others of the cycle that this wait has closed.
+    TimePoint suspicion_time;
   };
   struct Turn {
     pb::FileLock lock;
     TimePoint deadline;
+    bool is_announced = true;  ///< Otherwise its owner was between two requests.
   };
   using QueuePosition = std::pair<InodeId, TimePoint>;  ///< With the start of the waiter's call.
   using WaiterMap = std::multimap<QueuePosition, Waiter>;
   using WaiterPath = std::vector<WaiterMap::iterator>;
-  using Owner = std::pair<SessionId, uint64_t>;
   using WaiterKey = std::pair<Owner, uint64_t>;  ///< With the waiter's sequence.
 
   static constexpr Duration kMaxAge = std::chrono::years(1);
@@ -227,15 +247,30 @@ class LockWaitService : public LeaderService {
   }
 
   /// Fails if `lock` conflicts with one of `locks`, or with another owner's turn.
-  bool try_start_turn(InodeId inode, const LockList& locks, const pb::FileLock& lock) {
+  bool try_start_turn(InodeId inode, const LockList& locks, const pb::FileLock& lock,
+                      bool is_announced = true) {
     const auto [first, last] = turns_.equal_range(inode);
-    if (is_blocked(locks, lock) || std::any_of(first, last, [&](const auto& entry) {
-          return is_conflicting(entry.second.lock, lock);
-        })) {
+    if (rebuilt_queues_.contains(inode) || is_blocked(locks, lock) ||
+        std::any_of(first, last,
+                    [&](const auto& entry) { return is_conflicting(entry.second.lock, lock); })) {
       return false;
     }
-    turns_.emplace(inode, Turn{lock, context_.get_time() + kTurnTimeout});
+    turns_.emplace(inode, Turn{lock, context_.get_time() + kTurnTimeout, is_announced});
     return true;
+  }
+
+  /// Returns whether `owner` has got a turn that it does not know of yet.
+  bool try_announce_turn(InodeId inode, Owner owner) {
+    for (auto [turn, last] = turns_.equal_range(inode); turn != last; ++turn) {
+      if (get_owner(turn->second.lock) == owner && !std::exchange(turn->second.is_announced, true))
+        return true;
+    }
+    return false;
+  }
+
+  void remove_absent_waiter(InodeId inode, Owner owner) {
+    if (const auto entry = absent_waiters_.find({inode, owner}); entry != absent_waiters_.end())
+      erase_waiter(entry->second);
   }
 
   /// Returns whether `owner` had a turn.
@@ -252,16 +287,43 @@ class LockWaitService : public LeaderService {
     if (waiter == last) return;
     const LockList locks = load_locks(*context_.get_snapshot(), inode);
     while (waiter != last) {
-      waiter = try_start_turn(inode, locks, waiter->second.lock)
+      waiter = try_start_turn(inode, locks, waiter->second.lock, bool{waiter->second.callback})
                    ? end_wait(waiter, make_reply(/*is_blocked=*/false))
                    : std::next(waiter);
     }
   }
 
-  WaiterMap::iterator end_wait(WaiterMap::iterator waiter, Result<pb::LockWaitReply> reply) {
+  void answer_waiter(WaiterMap::iterator waiter, Result<pb::LockWaitReply> reply) {
     waiters_by_owner_.erase(get_waiter_key(waiter));
-    waiter->second.callback(std::move(reply));
+    if (auto callback = std::exchange(waiter->second.callback, nullptr)) callback(std::move(reply));
+  }
+
+  WaiterMap::iterator erase_waiter(WaiterMap::iterator waiter) {
+    const auto absent = absent_waiters_.find({waiter->first.first, get_owner(waiter->second.lock)});
+    if (absent != absent_waiters_.end() && absent->second == waiter) absent_waiters_.erase(absent);
     return waiters_.erase(waiter);
+  }
+
+  WaiterMap::iterator end_wait(WaiterMap::iterator waiter, Result<pb::LockWaitReply> reply) {
+    answer_waiter(waiter, std::move(reply));
+    return erase_waiter(waiter);
+  }
+
+  static std::vector<Owner> list_other_owners(const WaiterPath& cycle) {
+    std::vector<Owner> owners;
+    for (const auto waiter : std::span(cycle).subspan(1))
+      owners.push_back(get_owner(waiter->second.lock));
+    return owners;
+  }
+
+  /// Returns whether the first, oldest waiter has closed this very cycle, and the others have
+  /// returned with the calls that they were in then.
+  static bool is_suspicion_confirmed(const WaiterPath& cycle) {
+    const Waiter& oldest = cycle.front()->second;
+    return oldest.suspected_owners == list_other_owners(cycle) &&
+           std::ranges::all_of(std::span(cycle).subspan(1), [&](auto waiter) {
+             return waiter->first.second <= oldest.suspicion_time;
+           });
   }
 
   /// An interrupted wait stays listed until its deadline, so a cycle is at first only suspected.
@@ -270,13 +332,15 @@ class LockWaitService : public LeaderService {
     WaiterPath cycle{newest};
     absl::flat_hash_set<Owner> visited_owners;
     if (!extend_to_cycle(*context_.get_snapshot(), cycle, visited_owners)) return;
-    const auto oldest =
-        std::ranges::min(cycle, {}, [](auto waiter) { return waiter->second.sequence; });
-    if (oldest->second.has_closed_cycle) {
-      end_wait(oldest, make_posix_error(EDEADLK));
+    std::ranges::rotate(cycle, std::ranges::min_element(
+                                   cycle, {}, [](auto waiter) { return waiter->second.sequence; }));
+    if (is_suspicion_confirmed(cycle)) {
+      end_wait(cycle.front(), make_posix_error(EDEADLK));
       return;
     }
-    newest->second.has_closed_cycle = true;
+    std::ranges::rotate(cycle, std::ranges::find(cycle, newest));
+    newest->second.suspected_owners = list_other_owners(cycle);
+    newest->second.suspicion_time = context_.get_time();
     for (const auto waiter : std::span(cycle).subspan(1))
       end_wait(waiter, make_reply(/*is_blocked=*/true));
   }
@@ -304,7 +368,11 @@ class LockWaitService : public LeaderService {
   }
 
   LeaderContext& context_;
+  const TimePoint start_time_ = context_.get_time();
+  std::set<InodeId> rebuilt_queues_;  ///< See kQueueRebuildTime.
   WaiterMap waiters_;
+  std::map<std::pair<InodeId, Owner>, WaiterMap::iterator>
+      absent_waiters_;  ///< Without a callback.
   std::multimap<InodeId, Turn> turns_;
   std::map<WaiterKey, WaiterMap::iterator> waiters_by_owner_;  ///< Without flock waiters.
   uint64_t last_sequence_ = 0;

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS
-from support import capture_error, known_bug, run_workers
+from support import capture_error, run_workers
 
 LOCK_TIMEOUT_SECONDS = 0.08
 # Each step is (start in seconds, action, byte offset). An "attempt" ends by SIGALRM.
@@ -37,7 +37,6 @@ def run_step(descriptor, action, offset):
         pass
 
 
-@known_bug("CN6", is_race=True)
 @pytest.mark.parametrize("has_attempts, uses_mount", [
     pytest.param(True, True, id="timeouts"),
     pytest.param(False, True, id="control_no_timeouts"),

@@ -8,13 +8,12 @@ import time
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS, wait_for_leader
-from support import known_bug, start_workers
+from support import start_workers
 
 WAITER_COUNT = 6
 ARRIVAL_INTERVAL_SECONDS = 0.3
 
 
-@known_bug("CN2", is_race=True)
 @pytest.mark.parametrize("signal_number", [
     pytest.param(signal.SIGKILL, id="killed_leader"),
     pytest.param(signal.SIGTERM, id="planned_restart"),

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import known_bug, make_depot_option
+from support import make_depot_option
 
 ROUND_COUNT, WAITER_COUNT = 4, 4
 SHARD_SHIFT = 48
@@ -43,7 +43,6 @@ def record_lock_order(cluster, name, kills_leader, unlock_delay_seconds):
     return order
 
 
-@known_bug("RC2", is_race=True)
 @pytest.mark.parametrize("kills_leader, unlock_delay_seconds", [
     pytest.param(True, 0, id="unlock_during_failover"),
     pytest.param(True, 4, id="control_unlock_after_failover"),

@@ -132,6 +132,7 @@ TEST_F(FileLocksTest, WakesWaiterOnReleaseOrTimeout) {
 }
 
 TEST_F(FileLocksTest, WakesConflictingWaitersOneAtATimeByAge) {
+  shards.advance_time(1s);  // The term is older than all waits.
   const std::array sessions{other, shards.open_session(0), shards.open_session(0)};
   ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 0)));
   start_wait(sessions[1], 0);
@@ -165,9 +166,17 @@ TEST_F(FileLocksTest, FailsTheWaitThatClosesACycle) {
   EXPECT_TRUE(outcomes.empty());
   start_wait(sessions[2], 0);
   EXPECT_EQ(outcomes, (std::map<SessionId, int>{{sessions[0], 0}, {sessions[1], 0}}));
-  start_wait(sessions[0], 1);
-  start_wait(sessions[1], 2);
+  start_wait(sessions[0], 1, /*waited_us=*/3000);
+  start_wait(sessions[1], 2, /*waited_us=*/3000);
   EXPECT_EQ(outcomes, (std::map<SessionId, int>{{sessions[2], EDEADLK}}));
+}
+
+TEST_F(FileLocksTest, NewLeaderGivesTheFirstTurnToTheOldestWaiter) {
+  start_wait(other, 0, /*waited_us=*/5'000'000);
+  start_wait(holder, 0, /*waited_us=*/6'000'000);
+  EXPECT_TRUE(outcomes.empty());
+  shards.advance_time(550ms);
+  EXPECT_EQ(outcomes, (std::map<SessionId, int>{{holder, 0}}));
 }
 
 TEST_F(FileLocksTest, AbandonedWaitIsNoDeadlock) {
