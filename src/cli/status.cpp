@@ -23,6 +23,7 @@
 #include "mount/control/control_client.h"
 #include "protocol/operations/cluster.h"
 #include "protocol/operations/quota.h"
+#include "protocol/operations/snapshots.h"
 #include "protocol/operations/work.h"
 
 namespace exnode::cli {
@@ -384,6 +385,19 @@ void check_meta_nodes(ClusterStatus& status) {
   }
 }
 
+void check_snapshots(mount::ControlClient& client, ClusterStatus& status) {
+  const auto catalog = client.call(op::kListSnapshots, kRootShard, {}, 2s);
+  if (!catalog) return;  // As in check_clients.
+  for (const pb::SnapshotInfo& snapshot : catalog->snapshots()) {
+    if (!snapshot.is_damaged()) continue;
+    status.problems.push_back(
+        {fmt::format("snapshot '{}' is damaged: a shard has lost it in a recovery or rollback, so "
+                     "its files there give EIO",
+                     snapshot.name()),
+         "Restore what you still need from it, and run `exnode snapshot delete`."});
+  }
+}
+
 void check_clients(mount::ControlClient& client, ClusterStatus& status) {
   // check_shards reports an unavailable shard, and an older program lacks the operation.
   const auto reply = client.call(op::kListFaultyClients, kRootShard, {}, 2s);
@@ -655,6 +669,7 @@ Status print_status(const StatusOptions& options) {
   }
   check_meta_nodes(status);
   check_clients(client, status);
+  check_snapshots(client, status);
   status.backup = fetch_backup_health(client, status.cluster->get_shard_count(), metadata);
   if (const auto diagnosis = diagnose_backup(status.backup))
     status.problems.push_back({diagnosis->summary, diagnosis->action});

@@ -11,6 +11,7 @@
 #include "meta/namespace/transactions.h"
 #include "meta/namespace/unlinked_inodes.h"
 #include "meta/projects/assignment.h"
+#include "meta/snapshots/snapshot_catalog.h"
 
 namespace exnode::meta {
 namespace {
@@ -120,6 +121,10 @@ Result<InodeId> create_lost_and_found(CommandContext& context) {
   return directory.id();
 }
 
+std::unexpected<Error> make_step_error(const Request& request) {
+  return make_error(ErrorCode::kInvalidArgument, "unknown repair step {}", int{request.step()});
+}
+
 Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const Request& request) {
   pb::NamespaceRepairState state = load_repair_state(context.store);
   pb::RepairNamespaceReply reply;
@@ -184,13 +189,15 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
       state.set_is_cancelled(true);
       break;
     case Request::STEP_SET_PROJECT:
-      if (context.format_version >= kProjectRepairFormatVersion) {
-        TRY(set_projects(context, request));
-        break;
-      }
-      [[fallthrough]];
+      if (context.format_version < kProjectRepairFormatVersion) return make_step_error(request);
+      TRY(set_projects(context, request));
+      break;
+    case Request::STEP_CHECK_SNAPSHOTS:
+      if (context.format_version < kSnapshotRepairFormatVersion) return make_step_error(request);
+      repair_snapshot_catalog(context, request.damaged_snapshots(), request.last_snapshot_id());
+      break;
     default:
-      return make_error(ErrorCode::kInvalidArgument, "unknown repair step {}", int{request.step()});
+      return make_step_error(request);
   }
   store_repair_state(context.store, state);
   return reply;

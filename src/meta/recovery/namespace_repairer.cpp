@@ -19,6 +19,8 @@
 #include "meta/namespace/repair_steps.h"
 #include "meta/projects/assignment.h"
 #include "meta/recovery/project_repair.h"
+#include "meta/recovery/snapshot_repair.h"
+#include "meta/snapshots/snapshot_catalog.h"
 #include "protocol/operations/namespace_repair.h"
 #include "protocol/operations/quota.h"
 
@@ -122,6 +124,10 @@ class RepairRun {
                             TRY(run_step(shard, Request::STEP_SET_PROJECT, request));
                             return {};
                           }));
+    }
+    if (client_.get_cluster()->get_map().format_version() >= kSnapshotRepairFormatVersion) {
+      const Request request = TRY(compare_snapshots(client_, options_, may_shards_return_));
+      TRY(run_step(kRootShard, Request::STEP_CHECK_SNAPSHOTS, request));
     }
     // This comes last, so that the locks still hide half-applied transactions after a cancellation.
     for (const InodeId directory : locked_directories_)

@@ -36,7 +36,9 @@ class ProjectRepair {
       TRY(run_pass());
     }
     if (change_count_ != 0) spdlog::warn("corrected the projects of {} inodes", change_count_);
-    return {};
+    const auto state = TRY(client_.call(op::kListProjects, kRootShard, {}, options_)).state();
+    if (state.assignment().number() == table.state().assignment().number()) return {};
+    return make_error(ErrorCode::kConflict, "a project was created or deleted during the repair");
   }
 
  private:

@@ -85,7 +85,9 @@ Result<pb::SnapshotInfo> finish_snapshot(CommandContext& context,
     return make_error(ErrorCode::kConflict, "a shard has joined the cluster meanwhile");
   if (context.format_version >= op::kBackupMarkFormatVersion)
     merge_cut_number(context, request.backup_cut_number());
-  *catalog.add_snapshots() = snapshot;
+  pb::SnapshotInfo& listed = *catalog.add_snapshots() = snapshot;
+  if (context.format_version >= kSnapshotRepairFormatVersion)
+    listed.set_shard_count(request.shard_count());
   catalog.set_last_id(snapshot.id());
   catalog.clear_pending_id();
   for (pb::SnapshotSchedule& schedule : *catalog.mutable_schedules()) {
@@ -185,6 +187,17 @@ Result<pb::SnapshotCatalog> list_snapshots(QueryContext& context, const pb::Empt
 
 pb::SnapshotCatalog load_snapshot_catalog(const Reader& store) {
   return store.load<pb::SnapshotCatalog>(make_catalog_key()).value_or(pb::SnapshotCatalog());
+}
+
+void repair_snapshot_catalog(CommandContext& context,
+                             const google::protobuf::RepeatedField<uint64_t>& damaged_ids,
+                             uint64_t last_id) {
+  pb::SnapshotCatalog catalog = load_snapshot_catalog(context.store);
+  for (pb::SnapshotInfo& snapshot : *catalog.mutable_snapshots())
+    snapshot.set_is_damaged(std::ranges::count(damaged_ids, snapshot.id()) != 0);
+  // The end of a pending creation raises it further.
+  if (catalog.pending_id() == 0) catalog.set_last_id(std::max(catalog.last_id(), last_id));
+  store_catalog(context, catalog);
 }
 
 Status check_new_snapshot(const pb::SnapshotCatalog& catalog, const pb::SnapshotInfo& snapshot) {

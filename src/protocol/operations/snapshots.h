@@ -39,7 +39,7 @@ inline constexpr Operation<pb::SnapshotSchedule, pb::Empty> kSetSnapshotSchedule
     {1402, "set_snapshot_schedule", Kind::kCommand, kAdmin | kRootUser, kSnapshotFormatVersion},
     kSnapshotProperties};
 inline constexpr Operation<pb::Empty, pb::SnapshotCatalog> kListSnapshots{
-    {1403, "list_snapshots", Kind::kQuery, kMount | kAdmin | kUser}, kSnapshotProperties};
+    {1403, "list_snapshots", Kind::kQuery, kMeta | kMount | kAdmin | kUser}, kSnapshotProperties};
 /// Aborts any pending creation. Unless the ID is 0, it becomes the pending one.
 inline constexpr Operation<pb::SnapshotId, pb::Empty> kSetPendingSnapshot{
     {1404, "set_pending_snapshot", Kind::kIdempotentCommand, kInternal, kSnapshotFormatVersion},

@@ -58,7 +58,6 @@ def test_unlink_does_not_wait_for_unrelated_shard(cluster, has_recovery, has_out
     assert result.returncode == 0, format_result(result)
 
 
-@known_bug("J30")
 @pytest.mark.parametrize("is_survivor_behind", [pytest.param(True, id="lost_cut"),
                                                 pytest.param(False, id="control")])
 def test_listed_snapshot_is_readable_or_marked(cluster, is_survivor_behind):
