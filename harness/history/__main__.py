@@ -66,8 +66,9 @@ def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.
     if arguments.archiver:
         with scheduler.record_fault("restore", "loss of all metadata disks", "all", []):
             wait_for_restore_point(cluster)
+            members = [node for node in cluster.list_processes(role="meta") if node["voter_of"]]
             destroy_metadata(cluster)
-            for node in cluster.list_processes(role="meta"):
+            for node in members:
                 run_exnode("meta", "restore", node["config"], "--from",
                            cluster.get_data_directory("archiver0"))
             cluster.start()

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import faults
-from harness.cluster import Json, run_exnode, wait_until
+from harness.cluster import Json, poll_status, run_exnode, wait_until
 from harness.history import storage_faults
 from harness.history.control import POLICIES
 from harness.history.log import Log
@@ -45,9 +45,10 @@ PERIODIC_KINDS = {"eviction": (15, 0), "long room loss": (20, 10), "planned rest
                   "hung disk": (24, 13), "read-only disk": (24, 21), "full tier": (36, 8),
                   "room maintenance": (30, 17), "stutter": (12, 7), "packet loss": (12, 3),
                   "overload": (24, 9), "forced unmount": (24, 18), "lazy unmount": (24, 22),
-                  "delayed commit": (24, 14)}
+                  "delayed commit": (24, 14), "membership": (16, 11)}
 MOUNT_END_KINDS = ("forced unmount", "lazy unmount", "delayed commit")
 MNT_FORCE, MNT_DETACH = 1, 2
+MAX_SHARD_COUNT = 6
 WRITE_TIMEOUT = 20  # the default of a mount
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
@@ -136,6 +137,8 @@ class Scheduler:
                 self.run_faults([Fault(kind, role, name)], 2 * self.lease_period)
             elif kind == "overload":
                 self.run_overload()
+            elif kind == "membership":
+                self.run_membership_change(seconds)
             elif kind == "room maintenance":
                 self.run_room_maintenance()
             elif kind in storage_faults.DISK_KINDS:
@@ -195,6 +198,18 @@ class Scheduler:
             with faults.stutter_processes(process for process in self.cluster.list_processes()
                                           if process["role"] in ("depot", "meta")):
                 time.sleep(2 * self.lease_period)
+
+    def run_membership_change(self, seconds: float) -> None:
+        """Add a metadata node and a shard, and remove the node, often during its moves."""
+        mount_option = "--mount", self.cluster.mounts[0]
+        with self.record_fault("membership", "addition and removal of meta3", "none", []):
+            self.restart_crashed_processes()
+            self.cluster.start_all("--meta-nodes=4")
+            run_exnode("meta", "add", self.cluster.get_config_path("meta3"), *mount_option)
+            shard_count = poll_status(self.cluster.mounts[0])["shards"]
+            run_exnode("meta", "shards", min(shard_count + 1, MAX_SHARD_COUNT), *mount_option)
+            time.sleep(self.random.choice((0.1, 0.3, seconds)))
+            run_exnode("meta", "remove", "meta3", *mount_option)
 
     def run_room_maintenance(self) -> None:
         """Stop the depots of room b within a maintenance window, for over the repair delay."""
