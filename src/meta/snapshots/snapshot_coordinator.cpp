@@ -219,7 +219,10 @@ void SnapshotCoordinator::cut_shards(const pb::CutSnapshotRequest& request) {
 
 void SnapshotCoordinator::fail_attempt(const Error& error) {
   const Creation& creation = creations_.front();
-  if (error.code != ErrorCode::kConflict || creation.attempt_count >= kMaxAttemptCount) {
+  // Raft refuses proposals during a transfer of the leadership.
+  const bool is_transient = error.code == ErrorCode::kConflict || error.code == ErrorCode::kBusy ||
+                            error.code == ErrorCode::kNotLeader;
+  if (!is_transient || creation.attempt_count >= kMaxAttemptCount) {
     // A client would repeat the call after kUnavailable.
     return finish_creation(make_error(ErrorCode::kConflict, "cannot create snapshot '{}': {}",
                                       creation.snapshot.name(), error));

@@ -8,13 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import check_precondition, known_bug, make_depot_option, wait_until
+from support import check_precondition, make_depot_option, wait_until
 
 CREATOR_COUNT, DURATION_SECONDS = 4, 60
 SYNC_DELAY_MS, SYNC_DELAY_OFFSET = 20, 40  # The offset is in the control file of fault_shim.so.
 
 
-@known_bug("RC3", is_race=True)
 @pytest.mark.parametrize("restarts_nodes", [pytest.param(True, id="rolling_restart"),
                                             pytest.param(False, id="control_no_restart")])
 def test_snapshot_is_created_during_rolling_restart(cluster, restarts_nodes):
