@@ -31,6 +31,16 @@ bool RevocationList::contains(uint64_t serial) const {
   return std::ranges::binary_search(serials_, serial);
 }
 
+Status RevocationList::add_serials(std::vector<uint64_t> serials) {
+  std::unique_lock lock(mutex_);
+  std::erase_if(serials,
+                [&](uint64_t serial) { return std::ranges::binary_search(serials_, serial); });
+  if (serials.empty()) return {};
+  serials.insert(serials.end(), serials_.begin(), serials_.end());
+  lock.unlock();
+  return replace_serials(std::move(serials));
+}
+
 Status RevocationList::replace_serials(std::vector<uint64_t> serials) {
   std::ranges::sort(serials);
   const std::lock_guard lock(mutex_);

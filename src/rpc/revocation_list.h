@@ -20,6 +20,8 @@ class RevocationList {
   bool contains(uint64_t serial) const;
   /// Takes effect even if the file cannot be written. Blocks only if `serials` differ.
   Status replace_serials(std::vector<uint64_t> serials);
+  /// Likewise, but keeps the current ones.
+  Status add_serials(std::vector<uint64_t> serials);
 
  private:
   std::filesystem::path path_;  ///< Empty unless loaded.

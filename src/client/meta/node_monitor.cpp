@@ -39,11 +39,9 @@ void NodeMonitor::tick() {
     std::vector<std::string> addresses;
     for (const auto& node : view->get_map().meta_nodes()) addresses.push_back(node.address());
     set_addresses(addresses);
-    const auto& serials = view->get_map().revoked_serials();
-    const Status status =
-        context_.credentials.get_revocations().replace_serials({serials.begin(), serials.end()});
-    if (!status) spdlog::warn("a restart will forget the revoked certificates: {}", status.error());
+    are_revocations_current_ = false;
   }
+  if (!are_revocations_current_) update_revocations();
   const TimePoint now = Clock::now();
   if (find_route(kRootShard).node) root_route_time_ = now;
   if (now > root_route_time_ + kSeedDelay) add_addresses(seed_addresses_);
@@ -52,6 +50,22 @@ void NodeMonitor::tick() {
     probe_paths(node, now);
   }
   fetch_newer_map();
+}
+
+void NodeMonitor::update_revocations() {
+  const auto view = context_.maps->get_view();
+  if (!view) return;
+  const pb::ClusterMap& map = view->get_map();
+  // A node that has missed a revocation has an older map, which must not undo it.
+  const auto confirming_count = std::ranges::count_if(nodes_, [&](const auto& entry) {
+    return entry.second->map_version != 0 && entry.second->map_version <= map.version();
+  });
+  are_revocations_current_ = 2 * confirming_count > map.meta_nodes_size();
+  rpc::RevocationList& revocations = context_.credentials.get_revocations();
+  std::vector<uint64_t> serials(map.revoked_serials().begin(), map.revoked_serials().end());
+  const Status status = are_revocations_current_ ? revocations.replace_serials(std::move(serials))
+                                                 : revocations.add_serials(std::move(serials));
+  if (!status) spdlog::warn("a restart will forget the revoked certificates: {}", status.error());
 }
 
 void NodeMonitor::probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now) {

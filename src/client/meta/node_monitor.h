@@ -52,6 +52,9 @@ class NodeMonitor {
   void record_recovery_ranks(const NodeLink& node);
   uint64_t get_recovery_rank(ShardId shard) const;
   void fetch_newer_map();
+  /// Saves the map's revoked serials. Drops others only once a majority of the nodes has no newer
+  /// map.
+  void update_revocations();
   void probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now);
   void send_probe(const std::shared_ptr<NodeLink>& node, const std::shared_ptr<rpc::Channel>& via);
 
@@ -63,6 +66,7 @@ class NodeMonitor {
   const std::vector<std::string> seed_addresses_;
   TimePoint root_route_time_ = Clock::now();  // When shard 0 last had a route.
   uint64_t followed_map_version_ = 0;
+  bool are_revocations_current_ = false;
   bool is_fetching_map_ = false;
   TimePoint next_fetch_time_;
   Error last_error_{ErrorCode::kUnavailable, "no answer"};

@@ -53,6 +53,8 @@ class SnapshotMetaClient final : public MetaClient {
     return live_.get_seen_position(shard);
   }
   Duration get_remaining(const Lease& lease) const override {
+    // The nodes do not answer a revoked client, which must then stop serving from its cache.
+    if (!live_.has_leader(lease.shard)) return 0s;
     return std::clamp<Duration>(lease.expiry - Clock::now(), 0s, kCacheLeaseDuration);
   }
   void set_lease_listener(LeaseListener* /*listener*/) override {}

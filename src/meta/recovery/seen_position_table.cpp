@@ -21,6 +21,10 @@ auto get_order(const pb::LineagePosition& position) {
 void SeenPositionTable::add_report(const rpc::Identity& client,
                                    const pb::SeenPositions& positions) {
   const bool is_depot = client.role == rpc::Role::kDepot;
+  if (!is_depot && client.role != rpc::Role::kMeta) {
+    const std::lock_guard lock(mutex_);
+    client_names_.insert(client.name);
+  }
   if (positions.shards().empty() ? !is_depot : positions.cluster_id() != maps_.get_cluster_id())
     return;
   const std::lock_guard lock(mutex_);
@@ -46,6 +50,11 @@ std::optional<TimePoint> SeenPositionTable::find_report_time(const std::string& 
   const std::lock_guard lock(mutex_);
   const auto entry = depot_report_times_.find(depot_name);
   return entry == depot_report_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool SeenPositionTable::has_client_reported(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return client_names_.contains(name);
 }
 
 bool SeenPositionTable::has_enough_reports() const {

@@ -24,6 +24,8 @@ class SeenPositionTable {
   bool confirms_state(ShardId shard, const StoreSnapshot& snapshot);
   /// Returns the time of the depot's first report.
   std::optional<TimePoint> find_report_time(const std::string& depot_name);
+  /// Returns whether a mount, migrator, archiver or administrator of that name has reported.
+  bool has_client_reported(const std::string& name);
 
  private:
   bool has_enough_reports() const;
@@ -33,6 +35,7 @@ class SeenPositionTable {
   std::atomic<uint64_t> highest_map_version_ = 0;
   std::mutex mutex_;
   std::map<std::string, TimePoint> depot_report_times_;
+  std::set<std::string> client_names_;
   std::optional<TimePoint> first_report_time_;
   std::map<ShardId, pb::LineagePosition> positions_;
 };

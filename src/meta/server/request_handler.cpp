@@ -8,6 +8,7 @@
 #include "protocol/meta_protocol.h"
 #include "protocol/operations/cluster.h"
 #include "protocol/operations/layout.h"
+#include "protocol/operations/security.h"
 #include "raft/host/saved_replicas.h"
 
 namespace exnode::meta {
@@ -143,6 +144,14 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
   Status status = check_registration(request);
   if (status) status = inode_id_guard_.check_request(request, *leader);
   if (!status) return responder.respond(make_reply(std::unexpected(status.error())));
+  // The command itself finds only the clients that have a session.
+  if (pb::RestrictClientRequest restriction;
+      request.operation() == op::kRestrictClient.id &&
+      restriction.ParseFromString(request.body()) &&
+      seen_positions_.has_client_reported(restriction.name())) {
+    restriction.set_is_offline(true);
+    request.set_body(restriction.SerializeAsString());
+  }
   const bool confirms_map =
       request.operation() == op::kRenewLeases.id && request.shard() == kRootShard;
   prometheus::Histogram* latency = latency_histograms_.at(request.operation());

@@ -5,10 +5,9 @@ import time
 import pytest
 
 from credentials import SMALL_CLUSTER, mount_snapshot
-from support import capture_error, check_precondition, format_result, known_bug, wait_until
+from support import capture_error, check_precondition, format_result, wait_until
 
 
-@known_bug("PM2")
 @pytest.mark.parametrize("name", ["archiver0", "snapshot-host",
                                   pytest.param("migrator0", id="control")])
 def test_connected_client_can_be_revoked(cluster, name):
@@ -25,7 +24,6 @@ def test_connected_client_can_be_revoked(cluster, name):
     assert result.returncode == 0, format_result(result)
 
 
-@known_bug("PM3")
 @pytest.mark.parametrize("name", ["snapshot-host", pytest.param("mount1", id="control")])
 def test_revoked_mount_gives_eio(cluster, name):
     """10 s after `client revoke`, a program on that mount can no longer open and read a file."""

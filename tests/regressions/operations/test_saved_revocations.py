@@ -6,10 +6,9 @@ import time
 import pytest
 
 from credentials import SMALL_CLUSTER, get_credentials_directory, get_serial, read_revoked_serials
-from support import check_precondition, known_bug, wait_until
+from support import check_precondition, wait_until
 
 
-@known_bug("PM1")
 @pytest.mark.parametrize("name", ["meta2", "ssd-1", "migrator0"])
 @pytest.mark.parametrize("misses_revocation", [pytest.param(True, id="stopped_node"),
                                                pytest.param(False, id="control")])
