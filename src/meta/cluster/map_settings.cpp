@@ -58,6 +58,15 @@ bool merge_drains(const pb::ClusterMap& settings, pb::ClusterMap& map) {
   return has_changed;
 }
 
+/// A key that a lost rotation has replaced may be stolen, so it is replaced again at once.
+bool merge_key_rotation(const pb::ClusterMap& settings, pb::ClusterMap& map) {
+  if (settings.signing_key_id() <= map.signing_key_id() ||
+      (map.has_key_rotation() && map.key_rotation().grace_period_ms() == 0))
+    return false;
+  map.mutable_key_rotation()->set_grace_period_ms(0);
+  return true;
+}
+
 Result<pb::RollbackState> restore_settings(CommandContext& context,
                                            const pb::ClusterMap& settings) {
   pb::ClusterMap map = TRY(load_map(context.store));
@@ -95,6 +104,7 @@ pb::ClusterMap extract_settings(const pb::ClusterMap& map) {
   pb::ClusterMap settings;
   settings.set_cluster_id(map.cluster_id());
   *settings.mutable_settings_position() = map.settings_position();
+  settings.set_signing_key_id(map.signing_key_id());
   *settings.mutable_policies() = map.policies();
   *settings.mutable_client_restrictions() = map.client_restrictions();
   *settings.mutable_revoked_serials() = map.revoked_serials();
@@ -112,6 +122,8 @@ bool merge_settings(const pb::ClusterMap& settings, pb::ClusterMap& map) {
   has_changed |= merge_serials(settings, map);
   has_changed |= merge_restrictions(settings, map);
   if (map.format_version() >= 3) has_changed |= merge_drains(settings, map);
+  if (map.format_version() >= kKeySettingFormatVersion)
+    has_changed |= merge_key_rotation(settings, map);
   return has_changed;
 }
 

@@ -7,6 +7,9 @@
 // format version 3, drains of depots.
 namespace exnode::meta {
 
+/// From this version on, the ID of the signing key is a setting too.
+inline constexpr uint32_t kKeySettingFormatVersion = 5;
+
 void register_map_settings(Registry& registry);
 
 /// Like store_map, for a command that has changed the settings.

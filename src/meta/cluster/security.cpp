@@ -106,6 +106,8 @@ Result<pb::Empty> advance_key_rotation(CommandContext& context,
     keys.SwapElements(0, keys.size() - 1);
     map.set_signing_key_id(keys[0].id());
     map.mutable_key_rotation()->set_phase(pb::KeyRotation::PHASE_RETIRING);
+    if (map.format_version() >= kKeySettingFormatVersion)
+      return store_map_settings(context, std::move(map));
   } else {
     keys.DeleteSubrange(1, keys.size() - 1);
     map.clear_key_rotation();
