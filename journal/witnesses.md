@@ -57,6 +57,4 @@ The programs also differ in other changes. No difference exceeds the variation b
 
 ## What remains
 
-- An epoch's end comes from the Raft log. If a snapshot has replaced the first entries of a term that began no epoch, the end can be
-  a few entries too high.
 - The simulation finds a confirmation without a stored record in few seeds: after one unrelated change, in none of the first 60.
