@@ -428,10 +428,18 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
   }
   if (request.wants_leases()) leases_.grant_leases(request, offers, now, message);
   const bool allows_early_reply = request.allows_early_reply();
-  message.set_is_early(allows_early_reply &&
-                       !std::ranges::all_of(reply.invalidated, [&](const LeaseKey& key) {
-                         return leases.is_revocation_complete(key);
-                       }));
+  const auto are_revocations_complete = [&] {
+    return std::ranges::all_of(
+        reply.invalidated, [&](const LeaseKey& key) { return leases.is_revocation_complete(key); });
+  };
+  message.set_is_early(allows_early_reply && !are_revocations_complete());
+  // A hop must be confirmed before its reply, which then need not wait for that after the
+  // revocations.
+  if (request.operation() == op::kAdvanceTransaction.id && !message.has_error() &&
+      !are_revocations_complete()) {
+    term_.mutex.defer(
+        [this, message] { send_confirmed_reply(message, [](const pb::MetaReply&) {}); });
+  }
   // A writer can ask for the confirmation while it syncs its position on the depots.
   const bool may_wait = properties.confirmation != op::Confirmation::kNone || request.has_user();
   PendingReply caller = request.wants_confirmation()
