@@ -15,6 +15,9 @@ voter.
 
 **Rejected:** Waiting for the founder to confirm its deletion: an operator removes a founder because it hangs.
 
+**Regression:** At first no group added members before the founder had confirmed. A shard that a rolled-back map had lost, with all
+its nodes, then never reached the founder, and did not return (`test_old_cluster_map_loses_no_replica_shard_or_depot`).
+
 **Limit:** A group with a recovery rank is exempt from the comparison, because a restore from the archive gives it a new ID.
 Shards that were added before version 5 have no ID in the map.
 

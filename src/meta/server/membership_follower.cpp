@@ -152,10 +152,12 @@ Status MembershipFollower::delete_other_founding(ShardId id, raft::Group& group)
 
 Status MembershipFollower::update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard,
                                           raft::Group& group) {
-  // The new shard has no group yet, or that is being discarded.
-  if (&shard == &map.new_shard() && (!map.is_new_shard_bootstrapped() || shard.leaving_node() != 0))
-    return {};
+  if (&shard == &map.new_shard() && shard.leaving_node() != 0) return {};  // Being discarded.
   if (group.get_leader_hint() != node_id_) return {};
+  // The founder finds a shard that the map has lost only on listed nodes, so that shard adds it.
+  const bool awaits_founder = &shard == &map.new_shard() && !map.is_new_shard_bootstrapped();
+  if (awaits_founder && !replicas_.has_inodes(shard.id()) && check_not_rolled_back(kRootShard))
+    return {};
   const raft::GroupStatus status = group.get_status();
   if (status.role != raft::Role::kLeader || is_other_founding(shard, status)) return {};
 
@@ -179,7 +181,7 @@ Status MembershipFollower::update_members(const pb::ClusterMap& map, const pb::S
         (has_spare_voter || !member.is_voter || member.node == shard.leaving_node()))
       return change_membership(shard, group, raft::MembershipChange::kRemove, member.node);
   }
-  return confirm_step(map, shard, status);
+  return awaits_founder ? Status() : confirm_step(map, shard, status);
 }
 
 Status MembershipFollower::change_membership(const pb::ShardInfo& shard, raft::Group& group,
