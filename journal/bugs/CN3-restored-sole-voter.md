@@ -12,6 +12,10 @@ in the `credentials_dir`, for a copy from before the cluster grew. The exemption
 covers a founder, and covers a recovery only in the run that performs it. A copy that still has its `recovery_request` does
 not repeat the recovery. `meta recover` accepts a sole voter that waits in this way.
 
+**Second fix:** An independent test showed that witnesses which were down during the rejoin still approved the copy (ND4), since an
+entry on every member needed none. From a sole voter until a witness has stored a promotion, only witnesses confirm
+(`test_sole_voter_without_witness_record.py`). Changes wait if all of them are down in that time.
+
 **Rejected:** Asking the witnesses after every restart of a sole voter. A cluster of one node would then stop for one dead
 depot, and could not start on an old copy at all. A mark in the witness records would miss a copy whose witness set was
 replaced before the growth.

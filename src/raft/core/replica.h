@@ -234,6 +234,8 @@ class Replica {
 
   // replica_witnesses.cpp
   void reset_witnesses();
+  /// Returns the last committed entry that every member has.
+  Index get_replicated_index() const;
   uint64_t start_witness_round(Term term, EntryId entry);
   void handle_witness_tick();
   void advance_witnessed_index();

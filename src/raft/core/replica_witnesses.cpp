@@ -68,10 +68,17 @@ Index Replica::get_confirmed_index() const {
   const Configuration& configuration = log_.get_configuration();
   // No candidate with such a configuration can win by witnesses, so none needs their evidence.
   if (!configuration.has_witnesses() && !configuration.has_next_witnesses()) return commit_index_;
-  Index replicated_index = std::min(commit_index_, log_.get_durable_index());
-  for (const auto& [follower, progress] : progress_)
-    replicated_index = std::min(replicated_index, progress.match_index);
-  return std::max(replicated_index, witnessed_index_);
+  // A copy of a sole voter needs no other member's vote, so a witness must learn that it has peers.
+  const auto& confirmed_members = log_.get_configuration_at(known_confirmed_index_).members();
+  const bool follows_sole_voter =
+      !progress_.empty() && std::ranges::count_if(confirmed_members, is_voter) == 1;
+  return follows_sole_voter ? witnessed_index_ : std::max(get_replicated_index(), witnessed_index_);
+}
+
+Index Replica::get_replicated_index() const {
+  Index index = std::min(commit_index_, log_.get_durable_index());
+  for (const auto& [follower, progress] : progress_) index = std::min(index, progress.match_index);
+  return index;
 }
 
 void Replica::request_confirmation(Index index) {
@@ -126,7 +133,8 @@ void Replica::continue_witness_change() {
   const bool is_prepared =
       !prepared_witnesses_.members().empty() && witnesses_.has_all_answers(prepared_witnesses_);
   if ((!has_both_sets && !is_prepared) || !can_change_configuration()) return;
-  if (has_both_sets && get_confirmed_index() < log_.get_configuration_index())
+  if (has_both_sets &&
+      std::max(get_confirmed_index(), get_replicated_index()) < log_.get_configuration_index())
     return request_confirmation(log_.get_configuration_index());
   Configuration configuration = log_.get_configuration();
   if (has_both_sets) {
