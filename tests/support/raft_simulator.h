@@ -98,7 +98,8 @@ class Simulator {
       if (Replica::matches_store(replica, applied_index)) {
         node.engine->restore_replica(group, replica, applied_index);
       } else {
-        CHECK(stores_.may_mismatch_log());
+        CHECK(stores_.may_mismatch_log() ||
+              (replica.state.has_pending_snapshot() && applied_index <= replica.commit_index));
         node.machines.erase(group);
         node.engine->remove_replica(group);
       }

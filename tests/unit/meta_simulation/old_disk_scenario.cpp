@@ -97,7 +97,6 @@ class OldDiskScenario final : public raft::SimulatedStores {
   void destroy_store(NodeId node, raft::GroupId group) override {
     nodes_.at(node)->destroy_replica(group);
   }
-  bool may_mismatch_log() const override { return true; }
   raft::WitnessProvider* get_witness_provider(NodeId node) override {
     return &providers_.emplace_back(nodes_.at(node)->get_witness_provider(), bug_);
   }
