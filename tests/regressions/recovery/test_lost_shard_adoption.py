@@ -60,6 +60,9 @@ def add_shard_without_survivor(cluster):
     time.sleep(4)
     add_nodes(cluster)
     add_shards(cluster)
+    check_precondition(
+        wait_until(lambda: cluster.query_json("status").get("shards") == SHARD_COUNT, 30),
+        "the added shards do not serve")
     shards = [shard for shard in (4, 5) if list_voters(cluster, shard) == ADDED_NAMES]
     return create_directory_on_shard(parent, shards)
 
