@@ -30,7 +30,7 @@ def test_waiters_keep_order(cluster, signal_number):
 
         def hold_lock(index):
             descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR)
-            time.sleep(start_time + index * ARRIVAL_INTERVAL_SECONDS - time.monotonic())
+            time.sleep(max(0, start_time + index * ARRIVAL_INTERVAL_SECONDS - time.monotonic()))
             fcntl.lockf(descriptor, fcntl.LOCK_EX)
             grant_time = time.monotonic()
             time.sleep(0.02)
