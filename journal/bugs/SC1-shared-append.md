@@ -11,7 +11,7 @@
 |---|---|
 | Each commit revoked from every mount with the file open, which leased it again | Changes share [rounds of revocations](../revocation-rounds.md) |
 | Each waiter copied all pending revocations, and each acknowledgment visited every waiter. Each waiter also revoked from every late session | Waiters are ordered by sequence and by caller, so an acknowledgment visits only those that it releases. Late sessions join a round |
-| After a lapse, each revocation started 64 requests without a delay | The retries of a file are merged, have a growing random delay, and wait for the renewal |
+| After a lapse, each revocation started 64 requests without a delay | The retries of a file are merged, and have a growing random delay. Waiting for the renewal caused [NW5](NW5-distant-writer.md), and the counts below still include that wait |
 | A reply that was 300 ms late moved a mount to a relay, which resent all its calls | A node whose kernel acknowledges the probe gets 2 s more |
 | Each heartbeat and reply of a late session proposed a Raft command | They share the one in flight |
 | While renewals were late, each open file was refreshed every 100 ms | The interval grows to 2 s, except for a file whose size may have to be hidden |

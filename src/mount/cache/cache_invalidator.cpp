@@ -28,6 +28,8 @@ constexpr size_t kMinEvictionBatchSize = 64;
 constexpr size_t kMaxRefreshBatchSize = 256;
 /// Bounds the renewals in flight, whose replies share a connection with the heartbeats.
 constexpr size_t kMaxRefreshingCount = 16384;
+/// A revocation that joins another's retries keeps at least the attempts after this one.
+constexpr int kMaxSharedAttempt = kMaxRevocationAttempts / 2;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMaxRenewalDelay = 2s;
@@ -377,13 +379,16 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
 void CacheInvalidator::retry_refresh(std::vector<InodeId> inodes, RevocationHold hold,
                                      int attempt) {
   const InodeId inode = inodes.front();
-  if (inodes.size() == 1 && hold.use_count() > 0) {
+  if (inodes.size() == 1 && hold.use_count() > 0 && attempt <= kMaxSharedAttempt) {
     std::unique_lock lock(mutex_);
     const auto [entry, is_first] = retry_holds_.try_emplace(inode);
-    entry->second.push_back(std::move(hold));
-    lock.unlock();
-    if (is_first) schedule_file_retry(inode, attempt);
-    return;
+    // An older series that joined a younger one would never run out of attempts.
+    if (is_first || attempt == 2) {
+      entry->second.push_back(std::move(hold));
+      lock.unlock();
+      if (is_first) schedule_file_retry(inode, attempt);
+      return;
+    }
   }
   // No reply can give a valid lease now, and check_open_files asks again.
   if (hold.use_count() == 0 && meta_.awaits_renewal(get_shard(inode))) return;
@@ -399,16 +404,20 @@ void CacheInvalidator::retry_refresh(std::vector<InodeId> inodes, RevocationHold
 void CacheInvalidator::schedule_file_retry(InodeId inode, int attempt) {
   start_call();
   timers_.post_after(draw_retry_delay(attempt), [this, inode, attempt] {
-    if (attempt < kMaxRevocationAttempts && meta_.awaits_renewal(get_shard(inode)) &&
-        pages_.find_open_file(inode) && !stop_token_.stop_requested()) {
-      schedule_file_retry(inode, attempt + 1);
+    std::unique_lock lock(mutex_);
+    RevocationHold hold = std::make_shared<std::vector<RevocationHold>>(
+        std::move(retry_holds_.extract(inode).mapped()));
+    lock.unlock();
+    if (const auto cached = names_.get_cache().find_inode(inode)) {
+      // A renewal has made an earlier attempt's grant valid.
+      pages_.extend_lease(*cached->record, cached->remaining);
+      page_revocations_.post_record(*cached->record, std::move(hold));
     } else {
-      std::unique_lock lock(mutex_);
-      auto holds = std::move(retry_holds_.extract(inode).mapped());
-      lock.unlock();
-      refresh_files({inode}, std::make_shared<decltype(holds)>(std::move(holds)), attempt);
+      // Also during a lapse: on a slow link, the next one voids each request that follows a
+      // renewal.
+      refresh_files({inode}, std::move(hold), attempt);
     }
-    const std::lock_guard lock(mutex_);
+    lock.lock();
     finish_call();
   });
 }

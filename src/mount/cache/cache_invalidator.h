@@ -83,9 +83,9 @@ class CacheInvalidator final : public client::LeaseListener {
   void expire_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
-  /// Repeats refresh_files after a delay. All retries of a single file share their requests.
+  /// Repeats refresh_files after a delay. New retries of a single file share a pending one.
   void retry_refresh(std::vector<InodeId> inodes, RevocationHold hold, int attempt);
-  /// Sends the retry of `inode` after a delay, and not before the shard's leases are renewed.
+  /// Sends the retry of `inode` after a delay, unless the file has a lease by then.
   void schedule_file_retry(InodeId inode, int attempt);
   /// Posts the tasks that bring the kernel up to `reply`, which lacks the records of failed
   /// `inodes`.
