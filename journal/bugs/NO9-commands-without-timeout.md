@@ -6,6 +6,6 @@
 
 **Cause:** The first two poll shard 0 without a deadline, and the third waits in the mount, in `start_trash`.
 
-**Not fixed yet.** Each needs a deadline after which it says that its change continues.
+**Partly fixed.** `trash enable` now ends after 60 s, which has no test of its own. Each of the others needs a deadline after which it says that its change continues.
 
 **Test:** `tests/regressions/scale/test_command_timeouts.py`, an expected failure.

@@ -1,0 +1,59 @@
+# Expected failures and unstable tests
+
+**Problem.** The gate had failed on tests that pass when repeated, and for several of them no log or cause was kept. Expected failures accepted
+any exception, and 48 of 57 were not strict.
+
+## Expected failures
+
+The child process of a regression test now hands an `AssertionError` to pytest as such, and every unconditional mark accepts only that. The rule found one
+test at once: K37's had never reached its assertion, because it ran a command in a mount point of another mount namespace.
+
+The 97 new bugs' reproductions were ported once for each bug. On cba6541, at a load average of about 120, the 297 cases that need neither a released program nor
+many mounts gave 142 passing controls, 152 expected failures and 3 races that passed (J25, CN1, CN4). They add 80 worker-minutes.
+
+Three tests (K18, K20, K21) had lost their strictness because a child without a CPU for 3 s counted as blocked. The timeout now counts only if the child sleeps.
+
+## Repetitions under load
+
+Each ran on the programs of the first version 5 commit, at load averages of 150 to 200 on 32 cores, with logs kept.
+
+| Test that once failed in the gate | Runs | Failures |
+|---|--:|--:|
+| `test_tree_twice_the_free_space_is_recoded_on_its_tier` | 7 | 0 |
+| `test_deletion_frees_full_tier_whatever_state_files_are_in` | 7 | 0 |
+| `test_recovery_rank_without_the_cluster_id_fences_no_replica` | 7 | 0 |
+| `test_unlinked_files_remain_while_open_through_a_failover`, on the disk | 7 | 0 |
+| `test_migrators_have_a_limit_only_while_jobs_run`, on the disk | 7 | 0 |
+| `test_ingest_above_eviction_rate.py` | 6 | 0 |
+| The unit tests `meta_fuzz` and `depot` | 25 each | 0 |
+
+So their causes remain unknown. The package test and `test_open_files_do_not_stall_mount` were not repeated.
+
+A run of both cluster suites at load averages of 270 to 450 then failed seven tests:
+
+| Test | Cause |
+|---|---|
+| `test_unlinked_files_remain_while_open_through_a_failover` | Its limit of 300 s: the 12,000 creates of its set-up took 200 s. At a load average of 100, the whole test took 95 s, and 91 s on cba6541 |
+| `test_other_file_stays_coherent`, two cases of `test_older_job_does_not_undo_later_policy` | Their limit of 200 s. They usually take 75 and 113 s, and passed when repeated |
+| `test_shard_that_returns_after_acceptance_is_repaired` | Its set-up slept 6 s for a founding that took longer. It now waits for the shards |
+| `test_old_cluster_map_loses_no_replica_shard_or_depot` | A bug of the first fix of CN1 |
+| The control of `test_waiting_rename_delays_no_read` | CN7, which was not fixed yet, also affects a rename within a shard |
+
+## Tests that are weaker than they were
+
+An independent, model-run review judged these by reading. None has its strength back yet.
+
+| Test | What it misses |
+|---|---|
+| `test_bandwidth_limit_holds_reads` | Stalls in under half of its windows |
+| `test_unmapping_waits_for_its_stores` | Stores that were dirty before the partition, which is the open part of YM5 |
+| The tests marked `in_memory` | Effects of a real disk's latency |
+| The watermark tests | A full backlog with real processes; a unit test covers it |
+| The operation limit in `test_load.py` | A limit on changes across mounts or a failover |
+| The simulation of old disks | It excuses any stall once a node lacks its replica, although only a crash during SP2's replacement justifies that |
+| The history check | Stale kernel reads on the old handles of a mount after `umount --force` (NW6) |
+| `file_locks_test.cpp` | Deadlock detection with waits whose age restarts; a cluster test covers it |
+| `test_cross_shard_rename.py` | It may start the intact node before two nodes have had to decide |
+
+`test_mostly_dead_packs_are_compacted` has a case with running migrators again. That case allows 28% of the bytes to stay in place of 25%, since a copy that is
+made during the deletion may stay half dead.
