@@ -34,3 +34,17 @@ mount, so the count grows with the overload's duration, and can exceed the test'
 
 **Cost.** A change that arrives during a round waits for that round's end before its own starts. A metadata node has five more threads. If a proxy acknowledges
 bytes that it does not forward, a relay takes over after 2.3 s instead of 0.5.
+
+## On an idle machine
+
+One run of `make scale-test`'s files at 6885b520, on 32 idle cores. The figures are messages for each call.
+
+| Mounts | 25 | 50 | 100 | 200 |
+|---|--:|--:|--:|--:|
+| Appends to one file | 7.0 | 5.8 | 6.1 | 7.9 |
+| The same through `O_RDWR` handles | 6.1 | 6.2 | 8.5 | 9.4 |
+| Appends to a file for each mount | 1.6 | 1.7 | 1.8 | 1.4 |
+| Creations in one open directory | 4.0 | 4.0 | 4.3 | 4.5 |
+
+None of the append cases had an election or a down depot. With a leader that has a fifth of a core, 200 mounts still cost 34.8 messages for each append, nearly all
+`get_inodes`; the median call took 7.8 s, and there was one election. That case stays an expected failure. In the same run, the tests of SC2, SC3, SC4 and SC6 passed.
