@@ -61,22 +61,27 @@ def test_sendfile_beside_truncations_from_two_mounts(cluster):
     paths[0].write_bytes(b"x")
     deadline = time.monotonic() + 10
 
-    def count_zeros(index):
-        generator, zero_count = random.Random(index), 0
+    def list_faults(index):
+        generator, faults = random.Random(index), set()
         descriptor = os.open(paths[index % 2], os.O_RDWR | os.O_APPEND)
         copy = os.memfd_create("copy")
+
+        def copy_file():
+            os.lseek(copy, 0, os.SEEK_SET)
+            if 0 in os.pread(copy, os.sendfile(copy, descriptor, 0, 64 * KIB), 0):
+                faults.add("zeros")
+
         while time.monotonic() < deadline:
             if index >= 2:
-                os.lseek(copy, 0, os.SEEK_SET)
-                zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 64 * KIB), 0).count(0)
+                faults.add(capture_error(copy_file))
             elif generator.random() < 0.3:
                 os.ftruncate(descriptor, 0)
             else:
                 os.write(descriptor, b"x" * generator.randrange(9000))
                 os.fsync(descriptor)
-        return zero_count
+        return faults - {None}
 
-    assert sum(run_workers(count_zeros, 4)) == 0
+    assert not set.union(*run_workers(list_faults, 4))
 
 
 def test_page_fault_after_own_append_waits_for_no_revocation(cluster):

@@ -166,16 +166,19 @@ def test_append_beside_remote_truncation_shows_no_zeros(cluster):
                 os.write(descriptor, b"x" * generator.randrange(9000))
                 os.fsync(descriptor)
 
-    def count_zeros(index):
-        zero_count = 0
+    def count_faults(index):
+        counts = collections.Counter()
         while time.monotonic() < deadline:
-            zero_count += os.pread(readers[index], 64 * KIB, 0).count(0)
-        return zero_count
+            try:
+                counts["zeros"] += os.pread(readers[index], 64 * KIB, 0).count(0)
+            except OSError as error:
+                counts[f"errno_{error.errno}"] += 1
+        return counts
 
     wait_for_writers = start_workers(change_file, 3)
-    zero_count = sum(run_workers(count_zeros, len(readers)))
+    counts = sum(run_workers(count_faults, len(readers)), collections.Counter())
     wait_for_writers()
-    assert zero_count == 0
+    assert not counts, f"{counts=}"
 
 
 def test_warm_reads_do_not_wait_for_the_mount(cluster):

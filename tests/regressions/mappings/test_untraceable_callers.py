@@ -1,5 +1,6 @@
 """Calls from outside the mount's PID namespace, whose arguments it cannot read."""
 
+import contextlib
 import os
 import random
 import subprocess
@@ -73,4 +74,5 @@ def test_fstat_does_not_shrink_without_error(cluster, has_later_handle):
                     path], check=True, timeout=60)
     if has_later_handle:
         os.open(path, os.O_RDONLY)
-    assert capture_error(os.fstat, descriptor) or os.fstat(descriptor).st_size == 200
+    with contextlib.suppress(OSError):
+        assert os.fstat(descriptor).st_size == 200

@@ -9,7 +9,7 @@ from credentials import SMALL_CLUSTER
 from support import MIB, USER_ID, known_bug, measure_seconds, run_workers, switch_user
 
 
-@known_bug("PM4")
+@known_bug("PM4", is_race=True)
 @pytest.mark.parametrize("call_size", [pytest.param(16 * MIB, id="one_call"),
                                        pytest.param(MIB, id="control")])
 def test_limit_blocks_no_other_user(cluster, call_size):

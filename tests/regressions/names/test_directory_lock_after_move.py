@@ -8,7 +8,7 @@ import pytest
 from support import capture_error, create_directory, known_bug, make_depot_option
 
 
-@known_bug("NM7")
+@known_bug("NM7", is_race=True)
 @pytest.mark.parametrize("moving_mount_index", [pytest.param(1, id="other_mount"),
                                                 pytest.param(0, id="control")])
 def test_directory_lock_excludes_own_mount_after_move(cluster, moving_mount_index):

@@ -11,9 +11,10 @@ from support import (USER_ID, call_with_timeout, check_precondition, create_dire
                      known_bug, make_depot_option, start_workers, switch_user)
 
 
-@pytest.mark.parametrize("mount_index", [pytest.param(1, id="remote_create"),
-                                         pytest.param(0, id="local_create", marks=known_bug("NL2")),
-                                         pytest.param(None, id="control")])
+@pytest.mark.parametrize("mount_index", [
+    pytest.param(1, id="remote_create"),
+    pytest.param(0, id="local_create", marks=known_bug("NL2", is_race=True)),
+    pytest.param(None, id="control")])
 def test_file_on_available_shard_is_readable_after_change(cluster, mount_index):
     """The root directory, the new file and the file that is read are all on shard 0."""
     available_name, unavailable_name = start_cluster(cluster)

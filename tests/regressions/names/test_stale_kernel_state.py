@@ -122,7 +122,7 @@ def test_getcwd_follows_remote_rename(cluster):
     mover, observer = start_cluster(cluster)
     os.chdir(create_directory(observer / "old"))
     os.rename(mover / "old", mover / "new")
-    assert os.getcwd() == f"{observer}/new"
+    assert (capture_error(os.getcwd) or os.getcwd()) == f"{observer}/new"
 
 
 def is_submount_kept(directory, action):

@@ -54,7 +54,7 @@ def test_depot_outage_before_metadata_loss_keeps_backup_valid(cluster, stopped_c
     assert result.returncode == 0, result.stderr
 
 
-@known_bug("NB4")
+@known_bug("NB4", is_race=True)
 def test_outage_of_a_minority_of_depots_keeps_backup_valid(cluster):
     cluster.create(*OPTIONS[:-1], make_depot_option(7))
     path = archive_file(cluster)

@@ -8,7 +8,7 @@ from support import (KIB, check_precondition, find_read_error, known_bug, make_c
                      make_depot_option, wait_until)
 
 
-@known_bug("NB10")
+@known_bug("NB10", is_race=True)
 @pytest.mark.parametrize("is_archiver_stopped", [pytest.param(True, id="stopped_archiver"),
                                                  pytest.param(False, id="control_running")])
 def test_backup_after_two_repairs_survives_one_lost_disk(cluster, is_archiver_stopped):

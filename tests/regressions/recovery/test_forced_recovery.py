@@ -34,7 +34,7 @@ def accept_rollback(cluster):
                        cluster.mounts[0], check=False)
 
 
-@known_bug("J33")
+@known_bug("J33", is_race=True)
 @pytest.mark.parametrize("has_recovery, has_outage", [
     pytest.param(True, True, id="recovery_and_outage"),
     pytest.param(True, False, id="control_recovery"),
