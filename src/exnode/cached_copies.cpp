@@ -58,9 +58,7 @@ CacheSpace::CacheSpace(const ClusterView& cluster) {
   eviction_limit = space.scale_total(kEvictionFraction * max_fill);
   full_limit = space.scale_total(max_fill);
   for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
-    if (depot.tier() != kCacheTier || !accepts_fragments(depot)) continue;
-    const uint64_t limit = get_depot_space(depot).scale_total(kAdmissionFraction * max_fill);
-    admissible_bytes += limit - std::min(limit, depot.used_bytes());
+    if (depot.tier() == kCacheTier) admissible_bytes += get_admissible_bytes(depot);
   }
   admissible_bytes =
       std::min(admissible_bytes, admission_limit - std::min(admission_limit, used_bytes));
@@ -82,8 +80,10 @@ Status CacheSpace::check_admission() const {
                     format_byte_count(used_bytes), format_byte_count(admission_limit));
 }
 
-bool CacheSpace::admits_copies(const pb::DepotInfo& depot) const {
-  return !get_depot_space(depot).has_reached(kAdmissionFraction * max_fill);
+uint64_t CacheSpace::get_admissible_bytes(const pb::DepotInfo& depot) const {
+  if (!accepts_fragments(depot)) return 0;
+  const uint64_t limit = get_depot_space(depot).scale_total(kAdmissionFraction * max_fill);
+  return limit - std::min(limit, depot.used_bytes());
 }
 
 bool CacheSpace::is_full(const pb::DepotInfo& depot) const {

@@ -14,6 +14,8 @@ inline constexpr std::string_view kCacheTier = "ssd";
 /// Segment.policy of a segment of cached copies. No policy of the cluster map has this ID, so no
 /// file has it, and neither a write nor a migration can map protected bytes to such a segment.
 inline constexpr PolicyId kCopyPolicy = PolicyId{1} << 28;
+/// An order is one allocation, so this is also how finely a large file spreads over depots.
+inline constexpr uint64_t kMaxCopyOrderBytes = uint64_t{16} << 20;
 
 inline bool holds_copies(const pb::Segment& segment) { return segment.policy() == kCopyPolicy; }
 
@@ -29,8 +31,8 @@ struct CacheSpace {
 
   /// Fails with kNoSpace or kPolicyUnsatisfiable unless the tier takes new copies.
   Status check_admission() const;
-  /// Returns whether `depot` is empty enough for a new copy.
-  bool admits_copies(const pb::DepotInfo& depot) const;
+  /// Returns what new copies may take on `depot`.
+  uint64_t get_admissible_bytes(const pb::DepotInfo& depot) const;
   /// Returns whether `depot` is so full that it must drop all copies.
   bool is_full(const pb::DepotInfo& depot) const;
 

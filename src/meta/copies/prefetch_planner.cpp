@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "common/buffer.h"
 #include "exnode/space.h"
 #include "meta/copies/cached_files.h"
 #include "meta/layout/capabilities.h"
@@ -15,8 +14,6 @@ namespace exnode::meta {
 namespace {
 
 constexpr size_t kMaxLoadedFileCount = 8192;
-/// An order is one allocation, so this is also how finely a large file spreads over depots.
-constexpr uint64_t kMaxOrderBytes = 16 * kMiB;
 constexpr int kMaxRangeCount = 1024;
 constexpr int kMaxSourceCount = 256;
 /// Files and extents for one order, which bounds the time on the service's strand.
@@ -87,7 +84,7 @@ uint64_t PrefetchPlanner::get_space_budget(const ClusterView& cluster, const Cac
   const uint64_t share = space.admissible_bytes / std::max(cluster.get_shard_count(), 1U);
   // One order at a time crosses the limit, so that a prefetch that does not fit fails.
   if (unreported_bytes_ > share) return 0;
-  return std::min(kMaxOrderBytes, get_max_segment_length(get_copy_policy(), cluster));
+  return std::min(kMaxCopyOrderBytes, get_max_segment_length(get_copy_policy(), cluster));
 }
 
 std::optional<PrefetchPlanner::Plan> PrefetchPlanner::plan_order() {
@@ -98,7 +95,7 @@ std::optional<PrefetchPlanner::Plan> PrefetchPlanner::plan_order() {
   const CacheSpace space(*cluster);
   const Status admission = space.check_admission();
   const uint64_t budget_bytes = get_space_budget(*cluster, space);
-  OrderContent order(*snapshot, admission ? budget_bytes : kMaxOrderBytes);
+  OrderContent order(*snapshot, admission ? budget_bytes : kMaxCopyOrderBytes);
   const TimePoint now = context_.get_time();
   // Files take turns, so that a large one delays no other.
   auto entry = files_.lower_bound(plan_cursor_);

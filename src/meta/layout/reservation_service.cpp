@@ -316,20 +316,11 @@ Result<ReservationService::Plan> ReservationService::place_compaction(const pb::
 
 Result<ReservationService::Plan> ReservationService::place_copy_segment(
     const pb::ReserveRequest& request) {
-  const ClusterView& cluster = get_placer().get_cluster();
-  const CacheSpace space(cluster);
-  TRY(space.check_admission());
   const auto failed_depots = TRY(get_excluded_depots(request.excluded_depots()));
-  std::vector<DepotId> excluded_depots(failed_depots.begin(), failed_depots.end());
-  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
-    if (depot.tier() == kCacheTier && !space.admits_copies(depot))
-      excluded_depots.push_back(depot.id());
-  }
-  const auto depots = TRY(placer_->place_segment(
-      get_copy_policy(),
-      {.space_class = SpaceClass::kMigration, .excluded_depots = excluded_depots}, random_));
+  const DepotId depot =
+      TRY(copy_placer_.place_segment(get_placer(), failed_depots, context_.get_time(), random_));
   Plan plan{.reserve_access = pb::RESERVE_ACCESS_MIGRATION};
-  *plan.command.add_segments() = make_segment(get_copy_policy(), /*is_staged=*/false, depots);
+  *plan.command.add_segments() = make_segment(get_copy_policy(), /*is_staged=*/false, {depot});
   return plan;
 }
 

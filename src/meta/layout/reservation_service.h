@@ -6,6 +6,7 @@
 #include <random>
 
 #include "exnode/placement.h"
+#include "meta/layout/copy_placer.h"
 #include "meta/layout/staging_limit.h"
 #include "meta/leader_service.h"
 #include "meta/rules/eviction_monitor.h"
@@ -98,6 +99,7 @@ class ReservationService : public LeaderService {
   absl::btree_set<ReservationId> postponed_closings_;
   /// By policy and is_staged.
   absl::flat_hash_map<std::pair<PolicyId, bool>, CompactionStall> compaction_stalls_;
+  CopyPlacer copy_placer_;
   StagingLimit staging_limit_{context_};
   EvictionMonitor evictions_{context_};
   bool is_closing_ = false;

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "exnode/space.h"
 #include "meta/copies/cached_files.h"
 #include "meta/layout/allocation_table.h"
 #include "protocol/operations/maintenance.h"
@@ -314,6 +315,18 @@ TEST_F(CopiesTest, FillingTierRefusesCopiesThenDropsTheOldestThenAll) {
   set_cache_fill(0.9);
   run_migrator_for(1s);
   EXPECT_EQ(get_cached_bytes(shards_.get_store(kRootShard)), 0);
+}
+
+TEST_F(CopiesTest, SegmentsThatTheMapDoesNotShowYetFillNoDepot) {
+  set_cache_fill(0.7);
+  const ClusterView& cluster = shards_.get_cluster();
+  const uint64_t length = get_max_segment_length(get_copy_policy(), cluster);
+  const CacheSpace space(cluster);
+  std::map<DepotId, uint64_t> placed_bytes;
+  for (uint64_t total = 0; total < space.admissible_bytes; total += length)
+    placed_bytes[reserve_segment(kRootShard, kCopyPolicy).fragments(0).depot()] += length;
+  for (const auto& [depot, byte_count] : placed_bytes)
+    EXPECT_LE(byte_count, space.get_admissible_bytes(*cluster.find_depot(depot)) + length);
 }
 
 TEST_F(CopiesTest, FullDepotDropsItsCopiesWhichAreNotMadeAgain) {
