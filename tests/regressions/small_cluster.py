@@ -100,6 +100,15 @@ def wait_for_witnesses(cluster):
     check_precondition(wait_until(has_full_sets, 30), "a shard has fewer than 3 witnesses")
 
 
+def has_stored_bytes(cluster, name, content):
+    """Returns whether a file in the data_dir of process `name` contains `content`."""
+    for path in cluster.get_data_directory(name).rglob("*"):
+        with contextlib.suppress(IsADirectoryError, FileNotFoundError):
+            if content in path.read_bytes():
+                return True
+    return False
+
+
 def copy_data_directories(cluster, *names):
     for directory in map(cluster.get_data_directory, names):
         run_command("cp", "-a", directory, directory.with_suffix(".copy"))

@@ -29,7 +29,7 @@ def create_cluster(cluster, writer_name):
         run_command("cp", "-a", cluster.get_data_directory(name),
                     cluster.get_data_directory(f"{name}.backup"))
         cluster.start_process(name)
-    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 10), "health is not ok")
+    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
 
 
 def list_used_ssd_depots(cluster):

@@ -23,7 +23,7 @@ def test_freed_allocation_is_not_missing(cluster):
         future = executor.submit(cluster.query_json, "fsck")
         time.sleep(SILENCE_TIMEOUT_SECONDS + 0.2)
         path.unlink()
-        check_precondition(wait_until(lambda: not any(allocations.iterdir()), 10, 0.02),
+        check_precondition(wait_until(lambda: not any(allocations.iterdir()), 30, 0.02),
                            "the allocation was not freed")
         end_partitions()
         assert future.result()["missing_allocations"] == 0

@@ -21,7 +21,7 @@ def test_staged_bytes_are_coded(cluster):
     path = cluster.get_config_path("migrator0")
     path.write_text(path.read_text() + "\nworker_count = 32\n")  # Leaves workers idle.
     cluster.start_all()
-    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 10), "health is not ok")
+    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
     cluster.run_exnode("migrate", "large0", "--policy=target")
     time.sleep(1)
 

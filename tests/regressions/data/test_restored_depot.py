@@ -25,7 +25,7 @@ def test_health_is_ok_only_after_restored_depot_is_repaired(cluster):
     # A depot's first renewal has a random delay, so each depot is tried, with an uncached mount.
     for name, mount in zip(DEPOT_NAMES, cluster.mounts[1:]):
         cluster.stop_processes(name)
-        check_precondition(wait_until(lambda: cluster.get_health() != "ok", 10),
+        check_precondition(wait_until(lambda: cluster.get_health() != "ok", 30),
                            f"{name} is not down")
         directory = cluster.get_data_directory(name)
         shutil.rmtree(directory)

@@ -23,7 +23,7 @@ def create_cluster(cluster, rate):
     holder = subprocess.Popen(["unshare", "--net", "sleep", "300"])
     namespace = f"/proc/{holder.pid}/ns/net"
     check_precondition(
-        wait_until(lambda: os.readlink(namespace) != os.readlink("/proc/self/ns/net"), 5),
+        wait_until(lambda: os.readlink(namespace) != os.readlink("/proc/self/ns/net"), 30),
         "cannot create the mount's network namespace")
     in_namespace = ("nsenter", f"--net={namespace}")
     limit = f"root tbf rate {rate} burst 64kb latency 50ms"

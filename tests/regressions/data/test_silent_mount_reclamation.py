@@ -19,7 +19,7 @@ def write_and_unlink_files(cluster, are_known_to_dead_mount):
     # The dead mount's last index is logged as an upper bound, which may cover a few more entries.
     write_files(cluster.mounts[0] / "empty", 32, 0)
     write_files(cluster.mounts[0] / "file", FILE_COUNT, 8 * MIB)
-    check_precondition(wait_until(lambda: cluster.get_used_mib("ssd") >= 3 * 8 * FILE_COUNT, 10),
+    check_precondition(wait_until(lambda: cluster.get_used_mib("ssd") >= 3 * 8 * FILE_COUNT, 30),
                        "status does not count the files")
     for index in range(FILE_COUNT):
         (cluster.mounts[0] / f"file{index}").unlink()

@@ -9,6 +9,7 @@ from support import MIB, USER_ID, check_precondition, create_directory, create_f
 WORKER_COUNT, FILES_PER_WORKER = 8, 3000
 
 
+@pytest.mark.hard_timeout(600)  # For the set-up; each later step has its own timeout.
 @pytest.mark.parametrize("arguments", [("migrate", "tree/dataset", "--policy", "archive", "--wait"),
                                        ("policy", "set", "tree/dataset", "archive")],
                          ids=["migrate", "policy_set"])

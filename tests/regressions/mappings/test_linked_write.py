@@ -56,9 +56,11 @@ def test_linked_write_lands_at_its_offset(cluster, delay_seconds):
     other_descriptor = os.open(other_mount / "file", os.O_WRONLY | os.O_APPEND)
     buffer = ctypes.create_string_buffer(b"w" * RECORD_SIZE, RECORD_SIZE)
     # The pause only makes the append long enough for the timeout to fall inside it.
-    subprocess.Popen(["sh", "-c", f"sleep {PAUSE_SECONDS + 0.1}; kill -CONT {pid}"])
+    timer = subprocess.Popen(["sh", "-c", f"read line; sleep {PAUSE_SECONDS}; kill -CONT {pid}"],
+                             stdin=subprocess.PIPE)
     time.sleep(0.1)
     suspend_processes(pid)
+    timer.stdin.close()
     wait_for_result = submit_delayed_write(descriptor, buffer, RECORD_SIZE, delay_seconds)
     os.pwritev(descriptor, [b"a" * RECORD_SIZE], 0, os.RWF_APPEND)
     result = wait_for_result()

@@ -4,11 +4,14 @@ import multiprocessing
 import os
 import time
 
+import pytest
+
 from support import KIB, USER_ID, create_directory, make_depot_option, start_workers, switch_user
 
 BLOCK_SIZE = 4 * KIB
 
 
+@pytest.mark.hard_timeout(600)  # Its 7,680 truncations take as long as the CPUs allow.
 def test_other_file_stays_coherent(cluster):
     """copy_file_range copies another mount's synced append while a job sizes its shared file."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)

@@ -55,7 +55,7 @@ def test_next_holder_reads_log_that_index_describes(cluster, kind, has_unlock):
 
         writer = multiprocessing.Process(target=append_record)
         writer.start()
-        check_precondition(has_lock.wait(10), "the writer did not get the lock within 10 s")
+        check_precondition(has_lock.wait(30), "the writer did not get the lock within 30 s")
         with open(other_mount / index_name, "r+b") as index_file:
             set_lock(index_file.fileno(), kind)
             results.append((index_file.read()[0], len((other_mount / log_name).read_bytes())))

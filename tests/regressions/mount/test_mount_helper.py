@@ -38,7 +38,7 @@ def start_service():
     """Starts a process in a slave mount namespace, like a systemd unit with PrivateTmp."""
     process = subprocess.Popen(["unshare", "--mount", "--propagation", "slave", "sleep", "60"])
     check_precondition(
-        wait_until(lambda: Path(f"/proc/{process.pid}/comm").read_text() == "sleep\n", 5),
+        wait_until(lambda: Path(f"/proc/{process.pid}/comm").read_text() == "sleep\n", 30),
         "the service did not start")
     return process
 

@@ -38,7 +38,7 @@ def start_writer(path):
 
     writer = multiprocessing.Process(target=write_line, daemon=True)
     writer.start()
-    check_precondition(has_written.wait(10), "the write did not return within 10 s")
+    check_precondition(has_written.wait(30), "the write did not return within 30 s")
     return writer
 
 
@@ -210,7 +210,7 @@ def test_delayed_commit_does_not_replace_rerun(cluster, signal_number, is_conten
 
     job = multiprocessing.Process(target=run_job)
     job.start()
-    check_precondition(has_written.wait(10), "the write did not return within 10 s")
+    check_precondition(has_written.wait(30), "the write did not return within 30 s")
     time.sleep(0.2)
     os.kill(mount_pid, signal_number)
     job.join()

@@ -44,7 +44,7 @@ def test_incremental_tar_contains_synced_write(cluster, delay_seconds):
 
     writer = multiprocessing.Process(target=write_file)
     writer.start()
-    check_precondition(has_written.wait(10), "the write did not return within 10 s")
+    check_precondition(has_written.wait(30), "the write did not return within 30 s")
     time.sleep(delay_seconds)
     create_archive(archives[0])
     writer.join()

@@ -18,7 +18,7 @@ def test_squashed_root_cannot_see_usage_of_its_group(cluster, groups):
     cluster.run_exnode("client", "squash-root", "mount1")
     os.setgroups(groups)
     check_precondition(
-        wait_until(lambda: capture_error((cluster.mounts[1] / "file").read_bytes) == "EACCES", 10),
+        wait_until(lambda: capture_error((cluster.mounts[1] / "file").read_bytes) == "EACCES", 30),
         "squashed root can still read the group's file")
     result = run_command(cluster.binary, "usage", "--group", GROUP_ID, "--mount",
                          cluster.mounts[1], check=False)

@@ -37,7 +37,7 @@ def test_backup_age_grows_without_a_restore_point(cluster, keeps_running):
     run_command("mount", "-t", "tmpfs", "-o", "size=2M,mode=700", "tmpfs",
                 cluster.get_data_directory(ARCHIVER))
     cluster.start_process(ARCHIVER)
-    check_precondition(wait_until(lambda: get_backup(cluster)["state"] == "copying", 10),
+    check_precondition(wait_until(lambda: get_backup(cluster)["state"] == "copying", 30),
                        f"{get_backup(cluster)=}")
     if not keeps_running:
         cluster.kill_by_name(ARCHIVER)

@@ -26,8 +26,8 @@ def test_restart_keeps_revoked_serial(cluster, misses_revocation, name):
     cluster.run_exnode("certificate", "revoke", serial)
     check_precondition(
         wait_until(lambda: all(serial in read_revoked_serials(cluster, process)
-                               for process in ("meta1", "ssd-1", "migrator0")), 15),
-        f"serial {serial} was not saved within 15 s")
+                               for process in ("meta1", "ssd-1", "migrator0")), 30),
+        f"serial {serial} was not saved within 30 s")
     time.sleep(2)
     cluster.stop()
     # docs/security.md: "copy `revoked_serials` to a stopped one".

@@ -8,12 +8,14 @@ import time
 import pytest
 
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster, find_leader,
-                           get_pids, restore_data_directories, resume_processes, suspend_processes,
-                           try_start_processes, wait_for_exit, wait_for_witnesses)
+                           get_pids, has_stored_bytes, restore_data_directories, resume_processes,
+                           suspend_processes, try_start_processes, wait_for_exit,
+                           wait_for_witnesses)
 from support import (capture_error, check_precondition, create_directory_on_shard,
                      wait_until, write_synced_file)
 
 RESTORED_NAME, ABSENT_NAME, LAGGING_NAME = "meta0", "meta1", "meta2"
+NEW_NAME = "renamed_file"
 
 
 def read_witness_records(cluster):
@@ -41,8 +43,11 @@ def test_successful_rename_keeps_file(cluster, pauses_mount):
     suspend_processes(*depot_pids)
     old_records = read_witness_records(cluster)
     renamer = multiprocessing.Process(target=os.rename,
-                                      args=(mount / "old", target_directory / "new"))
+                                      args=(mount / "old", target_directory / NEW_NAME))
     renamer.start()
+    check_precondition(
+        wait_until(lambda: has_stored_bytes(cluster, RESTORED_NAME, NEW_NAME.encode()), 30, 0.005),
+        "the rename has not been logged within 30 s")
     time.sleep(0.05)
     if pauses_mount:
         os.kill(pids["mount0"], signal.SIGSTOP)
@@ -65,7 +70,7 @@ def test_successful_rename_keeps_file(cluster, pauses_mount):
     renamer.join(15)
     check_precondition(renamer.exitcode is not None, f"rename has not returned; {has_leader=}")
     time.sleep(2)
-    error = capture_error(lambda: os.stat("new", dir_fd=target_descriptor))
+    error = capture_error(lambda: os.stat(NEW_NAME, dir_fd=target_descriptor))
     assert renamer.exitcode != 0 or error is None, (
         f"rename succeeded, but stat of the new name gave {error}; {has_leader=}")
     assert (error is None) != (mount / "old").exists(), "the file does not have exactly one name"

@@ -57,7 +57,7 @@ def test_unaccepted_rollback_deletes_no_data(cluster):
     time.sleep(2)
 
     exchange_metadata(cluster, ".newer", ".backup")
-    check_precondition(wait_until(lambda: cluster.get_health() == "critical", 10),
+    check_precondition(wait_until(lambda: cluster.get_health() == "critical", 30),
                        "the rollback was not reported")
     cluster.run_exnode("migrate", path, "--policy", "coded", "--wait")
     time.sleep(LEASE_SECONDS)

@@ -7,11 +7,13 @@ import time
 
 import pytest
 
+from many_mounts import count_events
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster, find_leader,
-                           get_pids, restore_data_directories, resume_processes, suspend_processes,
-                           try_start_processes, wait_for_exit, wait_for_witnesses)
+                           get_pids, has_stored_bytes, restore_data_directories, resume_processes,
+                           suspend_processes, try_start_processes, wait_for_exit,
+                           wait_for_witnesses)
 from support import (KIB, LEASE_SECONDS, check_precondition, create_directory, find_read_error,
-                     make_content, run_command, write_synced_file)
+                     make_content, run_command, wait_until, write_synced_file)
 
 CONTENT = make_content("saved", 64 * KIB)
 BLOCK_SIZE = 4096
@@ -45,13 +47,21 @@ def save_file_after_copy(cluster, run_before_commit):
     path = cluster.mounts[0] / "file"
     pids = get_pids(cluster)
     depot_pids = [pids[name] for name in DEPOT_NAMES]
+    meta_process = cluster.get_processes()["meta0"]
     suspend_processes(*depot_pids)
     writer = multiprocessing.Process(target=write_synced_file, args=(path, CONTENT))
     writer.start()
+    check_precondition(
+        wait_until(lambda: count_events(cluster, [meta_process])["reserve"], 30, 0.01),
+        "the writer has reserved no segment within 30 s")
     time.sleep(0.1)
     suspend_processes(pids["meta0"])
     resume_processes(*depot_pids)
     copy_data_directories(cluster, "meta0")
+    check_precondition(
+        wait_until(lambda: all(has_stored_bytes(cluster, name, CONTENT[KIB:KIB + 64])
+                               for name in DEPOT_NAMES), 30, 0.01),
+        "the depots have not stored the upload within 30 s")
     time.sleep(0.05)
     run_before_commit(pids)
     resume_processes(pids["meta0"])

@@ -22,7 +22,7 @@ def test_copies_outlast_short_outage(cluster, restarted_count):
     cluster.run_exnode("prefetch", path, "--wait")
     check_precondition(
         wait_until(lambda: sum(depot["used_bytes"] for depot in list_depots(cluster, tier="ssd"))
-                   >= 36 * MIB, 10), "`status` does not show the copies after 10 s")
+                   >= 36 * MIB, 30), "`status` does not show the copies after 30 s")
     cluster.stop_processes(*(f"ssd-{index}" for index in range(restarted_count)))
     time.sleep(5)
     cluster.start_all()

@@ -32,7 +32,7 @@ def test_copies_yield_their_space_to_promotion(cluster, has_copies):
         cluster.run_exnode("prefetch", cached_directory, "--recursive", "--wait")
         check_precondition(
             wait_until(lambda: sum(row["used_bytes"] for row in list_depots(cluster, tier="ssd"))
-                       >= 192 * MIB, 10), "`status` does not show the copies after 10 s")
+                       >= 192 * MIB, 30), "`status` does not show the copies after 30 s")
     apply_rules(cluster, RULES)
     assert wait_until(lambda: cluster.query_json("show", path)["policy"] == "mirror", 30), (
         cluster.run_exnode("rules", "status").stdout)
