@@ -18,6 +18,7 @@ from pathlib import Path
 from bench import host_load
 from bench.breakdown.counters import HostCounters, sum_metrics
 from bench.breakdown.disk_limit import transfer_file
+from bench.breakdown.windows import record_cycles
 from bench.jobs import Workload, get_time
 from bench.multi_host import MIB, Group, migrate_tree
 from bench.site.agent import load_configs
@@ -30,6 +31,7 @@ from harness.deployment import ROLES
 # From the last host's arrival to a phase's start. The exchange's own calls are older by then than
 # the 2 s for which migrators regard a mount as active.
 START_DELAY_SECONDS = 5
+STEPS = ["hardware", "alone", "jobs", "windows"]
 CODING_FACTOR = 4  # Times --mebibytes, since this phase is the fastest.
 # A host has released its old copies when its `ssd` depots hold this share of their former bytes.
 RELEASED_SHARE = 0.1
@@ -51,6 +53,7 @@ class Host:
                  for host in list_hosts(options.deployment)}
         self.role = roles[options.host]
         self.client_count = list(roles.values()).count("client")
+        self.storage_count = list(roles.values()).count("storage")
         if not self.client_count or list_hosts(options.deployment, "mount") != list(roles):
             raise SystemExit(f"{options.deployment} needs a client, and a mount on every host")
         hosts = sorted(roles, key=roles.__getitem__)  # Rank 0 is a client.
@@ -141,7 +144,7 @@ class Host:
 
     def measure_migration(self, step: str) -> None:
         """Write a new data set, migrate it, verify it and delete it."""
-        has_files, has_jobs = self.role != "meta", step == "jobs"
+        has_files, has_jobs = self.role != "meta", step != "alone"
         runs_jobs = has_jobs and self.role == "client"
         root = self.group.root / step / self.options.host
         with Workload([root]) as workload:
@@ -157,13 +160,17 @@ class Host:
                                      for name, rate in JOB_RATES.items()})
             # Jobs warm up. Without jobs, links stay paced for about 20 s after the last write.
             time.sleep(self.options.idle_seconds)
-            if has_jobs:
+            if step == "jobs":
                 self.record_idle_phase(f"{step}/before")
-            self.record_phase(f"{step}/migrate",
-                              None if self.group.rank else lambda: self.migrate_files(root.parent))
+            if step == "windows":
+                self.record_phase(f"{step}/cycles", None if self.group.rank else lambda: (
+                    record_cycles(root.parent, self.options, self.storage_count)))
+            else:
+                self.record_phase(f"{step}/migrate", None if self.group.rank else lambda: (
+                    self.migrate_files(root.parent)))
             self.record_storage_phase(f"{step}/release",
                                       lambda: self.wait_for_release("ssd", mirror_bytes), delay=0)
-            if has_jobs:
+            if step == "jobs":
                 self.record_idle_phase(f"{step}/after")
             if runs_jobs:
                 offset = time.time() - get_time()
@@ -185,8 +192,12 @@ def main() -> None:
     parser.add_argument("host", help="this host's name in it")
     parser.add_argument("--run-name", required=True, help="of a new directory on the mount")
     parser.add_argument("--output", type=Path, required=True, help="appends to this *.jsonl.gz")
-    parser.add_argument("--steps", nargs="+", choices=["hardware", "alone", "jobs"],
-                        default=["hardware", "alone", "jobs"], help="`alone` has no jobs")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS,
+                        help="`alone` has no jobs; `windows` pauses the migration repeatedly")
+    parser.add_argument("--window-seconds", type=parse_positive, default=4,
+                        help="of a running window, and of a pause")
+    parser.add_argument("--window-rates", nargs="+", type=float, default=[0],
+                        help="MB/s for each storage host, in random order; 0 is no limit")
     parser.add_argument("--interface", required=True, help="the network interface to observe")
     parser.add_argument("--device", required=True, help="the depots' disk, in /sys/class/block")
     parser.add_argument("--scratch-directory", type=Path, required=True, help="on that disk")

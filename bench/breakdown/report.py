@@ -10,6 +10,7 @@ from pathlib import Path
 from bench.breakdown.counters import CORE_STATES, PACE_METRIC
 from bench.breakdown.phases import (SWAPPED_BYTES, HostRecord, Phase, estimate_quantile,
                                     read_records)
+from bench.breakdown.windows import format_curve
 from bench.report import format_table
 from bench.site.ratios import get_quantile
 
@@ -188,6 +189,8 @@ def format_tables(phases: list[Phase], calls: list[tuple[str, float, float]]) ->
                                           for phase in migrations])
     yield format_columns("Jobs' p50; p99; longest, ms (calls)", [
         (phase.name, column) for phase in phases if (column := summarize_calls(phase, calls))])
+    if cycle_phases := [phase for phase in phases if phase.name.endswith("/cycles")]:
+        yield format_curve(cycle_phases, calls)
     for phase in transfers:
         if phase.name.endswith(("/write", "/migrate", "/verify")):
             yield format_last_hosts(phase, hardware)
