@@ -18,9 +18,11 @@ constexpr Duration kPollTimeoutPerMigrator = 50ms;
 constexpr Duration kAssignmentTimeout = 10s;
 /// A migrator is silent towards a shard while other shards occupy all its workers.
 constexpr Duration kHostTimeout = 10s;
-/// How long a queue without any claim waits for a migrator on a source host.
+/// How long a queue that is ending, or has no claim, waits for a migrator on a source host.
 constexpr Duration kMaxLocalWait = 500ms;
 constexpr size_t kMaxUnassignedCount = 16;
+/// Suffices for the other migrators to take the ranges of a revoked claim.
+constexpr Duration kExclusionTime = 2s;
 /// Bounds the planning ahead for small files, whose limit is not the network.
 constexpr int kMaxRangesForLocality = 256;
 constexpr size_t kMaxPollCount = 4096;
@@ -75,6 +77,7 @@ void Dispatcher::withdraw_orders(Predicate should_withdraw) {
 void Dispatcher::tick() {
   const TimePoint now = context_.get_time();
   expire_claims();
+  revoke_overdue_claims();
   std::erase_if(migrators_,
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
   update_locality();
@@ -135,15 +138,22 @@ void Dispatcher::request_dispatch() {
 
 void Dispatcher::dispatch() {
   if (repairs_.continue_round()) request_dispatch();
-  if (!polls_.empty() && unassigned_orders_.empty()) plan_order();
+  if (!polls_.empty() && unassigned_orders_.empty()) {
+    const auto poll = std::ranges::min_element(
+        polls_, {}, [&](const Poll& other) { return migrators_[other.migrator].last_claim_id; });
+    plan_order(migrators_[poll->migrator].host);
+  }
   if (!polls_.empty() && !unassigned_orders_.empty() && is_announcement_due_) announce_orders();
   queues_.finish_idle_tasks();
 }
 
-bool Dispatcher::plan_order() {
-  if (unassigned_orders_.size() >= kMaxUnassignedCount) return false;
+bool Dispatcher::plan_order(const std::string& host) {
+  // The orders that wait for other hosts must not keep `host` from its own.
+  if (unassigned_orders_.size() >= (queues_.has_local_ranges(host) ? 2 : 1) * kMaxUnassignedCount) {
+    return false;
+  }
   UnassignedOrder unassigned{.active = {.deadline = context_.get_time() + kAssignmentTimeout}};
-  std::optional<pb::Claim> claim = plan_claim(unassigned.active);
+  std::optional<pb::Claim> claim = plan_claim(unassigned.active, host);
   if (!claim) {
     if (!unassigned_orders_.empty()) return false;
     wake_count_ = 1;
@@ -154,10 +164,13 @@ bool Dispatcher::plan_order() {
   if (claim->copy().ranges_size() <= kMaxRangesForLocality) {
     unassigned.source_hosts = find_source_hosts(claim->copy(), *context_.get_cluster());
   }
-  const auto has_migrator = [&](const std::string& host) { return migrator_hosts_.contains(host); };
-  unassigned.has_local_workers =
-      unassigned.active.queue != 0 && std::ranges::any_of(unassigned.source_hosts, has_migrator) &&
-      can_sources_saturate(claim->copy(), *context_.get_cluster(), has_migrator);
+  const auto has_migrator = [&](const std::string& name) { return migrator_hosts_.contains(name); };
+  if (unassigned.active.queue != 0 && std::ranges::any_of(unassigned.source_hosts, has_migrator)) {
+    unassigned.source_tier_hosts = list_source_tier_hosts(claim->copy(), *context_.get_cluster());
+    unassigned.has_local_workers =
+        can_saturate_destination(claim->copy(), *context_.get_cluster(),
+                                 std::ranges::count_if(unassigned.source_tier_hosts, has_migrator));
+  }
   unassigned.claim = std::move(*claim);
   unassigned_orders_.push_back(std::move(unassigned));
   ++planned_order_count_;
@@ -170,33 +183,34 @@ bool Dispatcher::is_local(const UnassignedOrder& unassigned, const std::string& 
          std::ranges::count(unassigned.source_hosts, host) > 0;
 }
 
-bool Dispatcher::allows_remote_reads(const UnassignedOrder& unassigned, bool has_busy_cores) const {
+bool Dispatcher::allows_remote_reads(const UnassignedOrder& unassigned, const std::string& host,
+                                     bool has_busy_cores) const {
   if (!unassigned.has_local_workers) return true;
-  const auto demand = remote_demands_.find(unassigned.active.queue);
-  return demand != remote_demands_.end() &&
-         (demand->second != RemoteDemand::kIdleCores || !has_busy_cores);
+  const auto entry = remote_demands_.find(unassigned.active.queue);
+  if (entry == remote_demands_.end()) return false;
+  const RemoteDemand& demand = entry->second;
+  return demand.needs_one_claim || (demand.needs_idle_cores && !has_busy_cores) ||
+         (unassigned.source_tier_hosts.contains(host) ? demand.needs_idle_peers
+                                                      : demand.needs_links);
 }
 
 void Dispatcher::update_locality() {
   remote_demands_.clear();
-  absl::flat_hash_set<QueueId> queues;
   for (const UnassignedOrder& unassigned : unassigned_orders_) {
     const QueueId queue = unassigned.active.queue;
-    if (!unassigned.has_local_workers || !queues.insert(queue).second) continue;
+    if (!unassigned.has_local_workers || remote_demands_.contains(queue)) continue;
     const Resource resource =
         queues_.find_bottleneck(queue).value_or(pb::ResourceWait()).resource();
-    const bool is_stalled =
-        context_.get_time() - (unassigned.active.deadline - kAssignmentTimeout) > kMaxLocalWait &&
-        std::ranges::none_of(claims_,
-                             [&](const auto& entry) { return entry.second.queue == queue; });
-    if (!is_stalled && !queues_.is_host_bound(queue)) continue;
-    if (resource == pb::ResourceWait::RESOURCE_NETWORK) {
-      remote_demands_[queue] = RemoteDemand::kAnyHost;
-    } else if (is_stalled) {
-      remote_demands_[queue] = RemoteDemand::kOneClaim;
-    } else if (resource == pb::ResourceWait::RESOURCE_MIGRATOR_CORES) {
-      remote_demands_[queue] = RemoteDemand::kIdleCores;
-    }
+    const bool has_waited =
+        context_.get_time() - (unassigned.active.deadline - kAssignmentTimeout) > kMaxLocalWait;
+    const bool has_claim = std::ranges::any_of(
+        claims_, [&](const auto& entry) { return entry.second.queue == queue; });
+    const bool is_host_bound = queues_.is_host_bound(queue);
+    remote_demands_[queue] = {
+        .needs_one_claim = has_waited && !has_claim,
+        .needs_idle_cores = is_host_bound && resource == pb::ResourceWait::RESOURCE_MIGRATOR_CORES,
+        .needs_links = is_host_bound && resource == pb::ResourceWait::RESOURCE_NETWORK,
+        .needs_idle_peers = has_waited && queues_.is_ending(queue)};
   }
   absl::erase_if(migrator_hosts_, [&](const auto& entry) {
     return context_.get_time() - entry.second > kHostTimeout;
@@ -208,7 +222,7 @@ std::list<Dispatcher::UnassignedOrder>::iterator Dispatcher::find_order(const st
     return is_local(unassigned, host);
   };
   auto unassigned = std::ranges::find_if(unassigned_orders_, is_suitable);
-  while (unassigned == unassigned_orders_.end() && plan_order()) {
+  while (unassigned == unassigned_orders_.end() && plan_order(host)) {
     if (is_suitable(unassigned_orders_.back())) unassigned = std::prev(unassigned_orders_.end());
   }
   return unassigned;
@@ -217,33 +231,42 @@ std::list<Dispatcher::UnassignedOrder>::iterator Dispatcher::find_order(const st
 void Dispatcher::announce_orders() {
   is_announcement_due_ = false;
   absl::flat_hash_set<std::string_view> source_hosts{""};  // An unknown host may be any.
-  bool has_open_order = false;
   for (const UnassignedOrder& unassigned : unassigned_orders_) {
     source_hosts.insert(unassigned.source_hosts.begin(), unassigned.source_hosts.end());
-    has_open_order |= allows_remote_reads(unassigned, /*has_busy_cores=*/false);
   }
   const bool has_preference = std::ranges::none_of(
       unassigned_orders_,
       [](const UnassignedOrder& unassigned) { return unassigned.source_hosts.empty(); });
+  enum class Access : uint8_t { kLocalOrder, kLocalRanges, kRemoteOrder };
   // Polls time out and return in a stable order, so serving the oldest would starve the migrators
   // at the back whenever claims are scarce.
-  const auto get_rank = [&](const Poll& poll) {
-    const Migrator& migrator = migrators_[poll.migrator];
-    const bool is_remote = has_preference && !source_hosts.contains(migrator.host);
-    return std::pair(is_remote, migrator.last_claim_id);
-  };
+  using Rank = std::pair<Access, uint64_t>;
+  std::vector<std::pair<Rank, std::list<Poll>::iterator>> candidates;
+  for (auto poll = polls_.begin(); poll != polls_.end(); ++poll) {
+    const Migrator& migrator = migrators_[poll->migrator];
+    const auto is_open = [&](const UnassignedOrder& unassigned) {
+      return allows_remote_reads(unassigned, migrator.host, /*has_busy_cores=*/false);
+    };
+    if (context_.get_time() < migrator.exclusion_end_time) continue;
+    if (!has_preference || source_hosts.contains(migrator.host)) {
+      candidates.emplace_back(Rank(Access::kLocalOrder, migrator.last_claim_id), poll);
+    } else if (queues_.has_local_ranges(migrator.host)) {
+      candidates.emplace_back(Rank(Access::kLocalRanges, migrator.last_claim_id), poll);
+    } else if (std::ranges::any_of(unassigned_orders_, is_open)) {
+      candidates.emplace_back(Rank(Access::kRemoteOrder, migrator.last_claim_id), poll);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
   pb::WaitForWorkReply reply;
   reply.set_has_work(true);
-  for (size_t count = std::min(wake_count_, polls_.size()); count > 0; --count) {
-    const auto poll = std::ranges::min_element(polls_, {}, get_rank);
-    if (!has_open_order && get_rank(*poll).first) break;
+  for (const auto& [rank, poll] : candidates | std::views::take(wake_count_)) {
     poll->callback(reply);
     polls_.erase(poll);
   }
   wake_count_ = std::min(2 * wake_count_, kMaxWakeCount);
 }
 
-std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
+std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active, const std::string& host) {
   std::optional<pb::Claim> claim;
   const uint64_t turn = planned_order_count_ % kClaimsPerCopy;
   // Draining is not urgent, so it takes precedence on one turn only. A rebuild can take much longer
@@ -255,7 +278,7 @@ std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
   if (!claim && planned_order_count_ % kClaimsPerMove == 2) claim = plan_move(active);
   // Prefetches and the other copies alternate, also on the turns that repairs leave them.
   if (!claim && !was_last_copy_prefetch_) claim = plan_prefetch(active);
-  if (!claim) claim = plan_copy(active);
+  if (!claim) claim = plan_copy(active, host);
   if (!claim && was_last_copy_prefetch_) claim = plan_prefetch(active);
   if (claim && claim->has_copy()) was_last_copy_prefetch_ = active.prefetch.has_value();
   if (!claim) claim = repairs_.plan_repair(kAll);
@@ -277,9 +300,10 @@ std::optional<pb::Claim> Dispatcher::plan_move(ActiveClaim& active) {
   return claim;
 }
 
-std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active) {
-  auto claim = was_last_copy_compaction_ ? plan_task_copy(active) : plan_compaction(active);
-  if (!claim) claim = was_last_copy_compaction_ ? plan_compaction(active) : plan_task_copy(active);
+std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active, const std::string& host) {
+  auto claim = was_last_copy_compaction_ ? plan_task_copy(active, host) : plan_compaction(active);
+  if (!claim)
+    claim = was_last_copy_compaction_ ? plan_compaction(active) : plan_task_copy(active, host);
   if (claim) was_last_copy_compaction_ = active.compaction.has_value();
   return claim;
 }
@@ -298,8 +322,9 @@ std::optional<pb::Claim> Dispatcher::plan_prefetch(ActiveClaim& active) {
   return std::move(plan->claim);
 }
 
-std::optional<pb::Claim> Dispatcher::plan_task_copy(ActiveClaim& active) {
-  auto plan = queues_.plan_copy(migrators_.size());
+std::optional<pb::Claim> Dispatcher::plan_task_copy(ActiveClaim& active, const std::string& host) {
+  // `migrators_` lacks those whose workers have been busy with other shards' orders.
+  auto plan = queues_.plan_copy(std::max(migrators_.size(), migrator_hosts_.size()), host);
   if (!plan) return std::nullopt;
   active.queue = plan->order.queue();
   active.ranges = std::move(plan->ranges);
@@ -330,7 +355,8 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   } else if (active.segment != 0) {
     finish_repair(active, result);
   } else {
-    queues_.finish_copy(active.queue, active.ranges, active.byte_count, result);
+    queues_.finish_copy(active.queue, active.ranges, active.byte_count,
+                        context_.get_time() - active.start_time, result);
   }
   request_dispatch();
 }
@@ -367,6 +393,24 @@ void Dispatcher::expire_claims() {
   }
 }
 
+void Dispatcher::revoke_overdue_claims() {
+  const TimePoint now = context_.get_time();
+  std::erase_if(claims_, [&](const auto& entry) {
+    const ActiveClaim& active = entry.second;
+    const auto is_other_migrator = [&](const Poll& poll) {
+      return poll.migrator != active.migrator;
+    };
+    if (active.queue == 0 || std::ranges::none_of(polls_, is_other_migrator) ||
+        !queues_.revoke_overdue_copy(active.queue, active.ranges, active.byte_count,
+                                     now - active.start_time)) {
+      return false;
+    }
+    release_sources(active);
+    migrators_[active.migrator].exclusion_end_time = now + kExclusionTime;
+    return true;
+  });
+}
+
 void Dispatcher::record_host(Migrator& migrator, const std::string& host) {
   if (!host.empty()) {
     migrator.host = host;
@@ -394,10 +438,11 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time();
   record_host(migrator, request.host());
+  if (context_.get_time() < migrator.exclusion_end_time) return callback(pb::Claim());
   auto position = find_order(request.host());
   const auto open_position =
       std::ranges::find_if(unassigned_orders_, [&](const UnassignedOrder& unassigned) {
-        return allows_remote_reads(unassigned, request.has_busy_cores());
+        return allows_remote_reads(unassigned, request.host(), request.has_busy_cores());
       });
   if (position == unassigned_orders_.end() && !request.requires_locality())
     position = open_position;
@@ -414,13 +459,15 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
   UnassignedOrder unassigned = std::move(*position);
   unassigned_orders_.erase(position);
   if (const auto demand = remote_demands_.find(unassigned.active.queue);
-      demand != remote_demands_.end() && demand->second == RemoteDemand::kOneClaim) {
-    remote_demands_.erase(demand);
+      demand != remote_demands_.end()) {
+    demand->second.needs_one_claim = false;
   }
   is_announcement_due_ = true;
   migrator.last_claim_id = ++last_claim_id_;
   unassigned.claim.set_id(last_claim_id_);
   unassigned.active.deadline = context_.get_time() + kClaimTimeout;
+  unassigned.active.start_time = context_.get_time();
+  unassigned.active.migrator = caller.name;
   claims_[last_claim_id_] = std::move(unassigned.active);
   callback(std::move(unassigned.claim));
   request_dispatch();

@@ -43,10 +43,13 @@ class Dispatcher : public LeaderService {
   struct Migrator {
     TimePoint contact_time;  ///< In the future during an extended poll.
     uint64_t last_claim_id = 0;
-    std::string host;  ///< Empty until it has asked for a claim.
+    std::string host;              ///< Empty until it has asked for a claim.
+    TimePoint exclusion_end_time;  ///< After a revocation, it gets no claim before this time.
   };
   struct ActiveClaim {
     TimePoint deadline;
+    TimePoint start_time;
+    std::string migrator;
     QueueId queue = 0;  ///< With `sources`, `ranges` and `byte_count`, for a copy.
     std::vector<SegmentId> sources;
     std::vector<FileRange> ranges;
@@ -63,10 +66,16 @@ class Dispatcher : public LeaderService {
     pb::Claim claim;
     ActiveClaim active;
     std::vector<std::string> source_hosts;  ///< Empty if every migrator suits it equally.
-    bool has_local_workers = false;         ///< The source tier's migrators can do its queue alone.
+    absl::flat_hash_set<std::string> source_tier_hosts;
+    bool has_local_workers = false;  ///< The source tier's migrators can do its queue alone.
   };
   /// The migrators that speed up a queue although they read its sources over the network.
-  enum class RemoteDemand : uint8_t { kOneClaim, kIdleCores, kAnyHost };
+  struct RemoteDemand {
+    bool needs_one_claim = false;   ///< Any migrator, once.
+    bool needs_idle_cores = false;  ///< Those whose cores are not busy.
+    bool needs_links = false;       ///< Those outside the source tier.
+    bool needs_idle_peers = false;  ///< Those in the source tier.
+  };
   struct JobWaiter {
     pb::WaitForJobRequest request;
     TimePoint deadline;
@@ -75,29 +84,32 @@ class Dispatcher : public LeaderService {
 
   void request_dispatch();
   void dispatch();
-  /// Returns false if there is no more work, or enough is planned.
-  bool plan_order();
+  /// Returns false if there is no more work, or enough is planned. Prefers sources on `host`.
+  bool plan_order(const std::string& host);
   /// Returns the oldest order that `host` can read as well as any other, planning more if
   /// necessary.
   std::list<UnassignedOrder>::iterator find_order(const std::string& host);
   static bool is_local(const UnassignedOrder& unassigned, const std::string& host);
   /// Returns false if the order waits for a migrator on one of its source hosts.
-  bool allows_remote_reads(const UnassignedOrder& unassigned, bool has_busy_cores) const;
+  bool allows_remote_reads(const UnassignedOrder& unassigned, const std::string& host,
+                           bool has_busy_cores) const;
   void update_locality();
   void announce_orders();
   template <typename Predicate>
   void withdraw_orders(Predicate should_withdraw);
-  std::optional<pb::Claim> plan_claim(ActiveClaim& active);
+  std::optional<pb::Claim> plan_claim(ActiveClaim& active, const std::string& host);
   std::optional<pb::Claim> plan_move(ActiveClaim& active);
   /// Alternates between compaction and the queues.
-  std::optional<pb::Claim> plan_copy(ActiveClaim& active);
-  std::optional<pb::Claim> plan_task_copy(ActiveClaim& active);
+  std::optional<pb::Claim> plan_copy(ActiveClaim& active, const std::string& host);
+  std::optional<pb::Claim> plan_task_copy(ActiveClaim& active, const std::string& host);
   std::optional<pb::Claim> plan_compaction(ActiveClaim& active);
   std::optional<pb::Claim> plan_prefetch(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
   void release_sources(const ActiveClaim& active);
   void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
   void expire_claims();
+  /// Gives the last copies of a queue to idle migrators, if they take far longer than its others.
+  void revoke_overdue_claims();
   /// An empty `host` keeps the migrator's last known one.
   void record_host(Migrator& migrator, const std::string& host);
   bool is_wait_over(const JobWaiter& waiter) const;

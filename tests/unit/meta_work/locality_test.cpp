@@ -75,26 +75,6 @@ TEST_F(LocalityTest, EachOrderOfAScatteredFileIsLocalToAHostAndEachByteIsCopiedO
   EXPECT_EQ(copied_bytes_, 400 * kMiB);
 }
 
-TEST_F(LocalityTest, OrderThatFindsNoCommonHostsStaysSmall) {
-  const InodeId file = create_file(kRootInode, "file", 0);
-  const pb::Segment first_segment = write_range(file, 0, 4 * kMiB);
-  constexpr uint64_t kFileSize = 1600 * kMiB;  // Its orders have 50 MiB.
-  // An extent that has the hosts of the first one is overwritten.
-  for (uint64_t offset = 4 * kMiB; offset < kFileSize;) {
-    CommonHosts hosts(shards_.get_cluster());
-    ASSERT_TRUE(hosts.try_add_source(first_segment));
-    if (!hosts.try_add_source(write_range(file, offset, 4 * kMiB))) offset += 4 * kMiB;
-  }
-  ASSERT_TRUE(set_policy(file, kCapacity));
-
-  execute_claim(0, take_claim(kRemoteHost));
-
-  EXPECT_EQ(copied_bytes_, 16 * kMiB);
-  run_migrator_for(5s);
-  EXPECT_TRUE(is_migrated(file, kCapacity));
-  EXPECT_EQ(copied_bytes_, kFileSize);
-}
-
 TEST_F(LocalityTest, ExpiredOrderIsPlannedAgainBetweenItsDeferredRanges) {
   const InodeId file = queue_file(40, 3 * kMiB);
   for (int count = 0; count < 3; ++count) ASSERT_NE(take_claim(kRemoteHost).id(), 0);

@@ -26,6 +26,11 @@ constexpr uint64_t kMaxHeldBytes = kGiB;
 
 /// Dividing a shorter backlog by its sources' hosts would yield small segments.
 constexpr uint64_t kMinOrdersForLocality = 2;
+/// An order for one host has at least this size. If no host has as much, an order takes any source
+/// up to kMaxMixedOrderBytes; no migrator can read it locally.
+constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
+constexpr uint64_t kMaxMixedOrderBytes = 16 * kMiB;
+constexpr size_t kMaxDeferredCount = 16384;
 
 }  // namespace
 
@@ -136,12 +141,12 @@ void QueuePlanner::finish_segment_swap(SegmentId segment, bool has_failed) {
   }
 }
 
-QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
+QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes, std::string_view host) {
   Plan plan;
   if (is_waiting_for_scan()) return plan;
   const bool is_retry_due = retry_inode_ != kNoInode && context_.get_time() >= retry_time_;
   if (unplanned_inodes_.empty() && std::min(cursor_, restart_inode_) == kNoInode && !is_retry_due &&
-      !segment_swaps_.has_released_inodes()) {
+      !segment_swaps_.has_released_inodes() && deferred_ranges_.get_range_count() == 0) {
     return plan;
   }
   const auto snapshot = context_.get_snapshot();
@@ -158,29 +163,74 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
   }
   // Coding staged bytes and rewriting also serve to merge adjacent extents.
   if (shared_.has_local_migrators && kind != QueueKind::kStaged && kind != QueueKind::kRewrite &&
-      get_unplanned_bytes() >= kMinOrdersForLocality * max_bytes) {
-    builder.require_common_hosts();
+      max_bytes > 0 && get_unplanned_bytes() >= kMinOrdersForLocality * max_bytes) {
+    plan_local_order(*snapshot, max_bytes, host, builder, plan);
+  } else {
+    do {
+      plan_passes(*snapshot, builder, plan, [&] { return builder.can_continue(); });
+      plan_deferred_ranges(*snapshot, std::nullopt, builder, plan);
+    } while (builder.can_continue() && load_tasks(*snapshot, builder));
   }
-  do {
-    plan_passes(*snapshot, builder, plan);
-  } while (builder.can_continue() && load_tasks(*snapshot, builder));
   plan.byte_count = builder.get_byte_count();
-  plan.is_out_of_budget = builder.is_out_of_budget();
+  plan.is_out_of_budget |= builder.is_out_of_budget();
   plan.order = builder.take_order();
   return plan;
 }
 
-void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan) {
+bool QueuePlanner::has_local_ranges(std::string_view host) const {
+  return deferred_ranges_.get_byte_count(host) >= kMinLocalOrderBytes;
+}
+
+void QueuePlanner::plan_local_order(const Reader& store, uint64_t max_bytes, std::string_view host,
+                                    OrderBuilder& builder, Plan& plan) {
+  const auto count_available_bytes = [&] {
+    return builder.get_byte_count() + deferred_ranges_.get_byte_count(host);
+  };
+  const auto can_continue = [&] {
+    return builder.can_continue() && count_available_bytes() < max_bytes &&
+           deferred_ranges_.get_range_count() < kMaxDeferredCount;
+  };
+  builder.start_deferring();
+  do {
+    plan_passes(store, builder, plan, can_continue);
+  } while (can_continue() && load_tasks(store, builder));
+  plan.is_out_of_budget = builder.is_out_of_budget();
+  builder.stop_deferring();
+
+  const uint64_t min_bytes = std::min(max_bytes, kMinLocalOrderBytes);
+  if (count_available_bytes() < min_bytes && deferred_ranges_.get_range_count() > 0) {
+    host = deferred_ranges_.select_host();
+  }
+  plan_deferred_ranges(store, host, builder, plan);
+  if (builder.get_byte_count() >= min_bytes) return;
+  builder.limit_size(kMaxMixedOrderBytes);
+  plan_deferred_ranges(store, std::nullopt, builder, plan);
+}
+
+void QueuePlanner::plan_deferred_ranges(const Reader& store, std::optional<std::string_view> host,
+                                        OrderBuilder& builder, Plan& plan) {
+  while (builder.can_continue()) {
+    const auto range = deferred_ranges_.take_range(host);
+    if (!range) return;
+    Pass& pass = passes_.at(range->inode);
+    pass.deferred_length -= range->end - range->begin;
+    plan_file(store, range->inode, {{range->begin, range->end}}, builder, plan);
+    if (pass.unplanned_ranges.empty()) {
+      unplanned_inodes_.erase(range->inode);
+      end_pass_if_done(range->inode);
+    } else {
+      unplanned_inodes_.insert(range->inode);
+    }
+  }
+}
+
+void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan,
+                               absl::FunctionRef<bool()> can_continue) {
   auto position = unplanned_inodes_.begin();
-  while (position != unplanned_inodes_.end() && builder.can_continue()) {
+  while (position != unplanned_inodes_.end() && can_continue()) {
     const InodeId inode = *position;
     Pass& pass = passes_.at(inode);
-    const ByteRanges blocked_ranges = take_blocked_ranges(inode, pass.unplanned_ranges);
-    if (!pass.unplanned_ranges.empty()) plan_file(store, inode, pass, builder, plan);
-    if (!blocked_ranges.empty()) {
-      std::ranges::copy(blocked_ranges, std::back_inserter(pass.unplanned_ranges));
-      std::ranges::sort(pass.unplanned_ranges, std::greater());
-    }
+    plan_file(store, inode, std::exchange(pass.unplanned_ranges, {}), builder, plan);
     if (pass.unplanned_ranges.empty()) {
       position = unplanned_inodes_.erase(position);
       end_pass_if_done(inode);
@@ -211,41 +261,55 @@ QueuePlanner::ByteRanges QueuePlanner::take_blocked_ranges(InodeId inode,
   return blocked_ranges;
 }
 
-void QueuePlanner::drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass) {
+bool QueuePlanner::drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass) {
   const auto record = find_inode(store, inode);
-  if (!record || record->policy() != queue_.policy() ||
-      queue_.state() == pb::WorkQueue::STATE_CANCELLED) {
-    pass.unplanned_ranges.clear();
-    pass.has_unreadable_range = false;
-    pass.has_lost_range = false;
-    pass.has_misplaced_extent = false;
-    pass.awaits_segment_swap = false;
-    pass.is_dropped = true;
+  if (record && record->policy() == queue_.policy() &&
+      queue_.state() != pb::WorkQueue::STATE_CANCELLED) {
+    return false;
   }
+  pass.unplanned_ranges.clear();
+  pass.deferred_length = 0;
+  deferred_ranges_.erase_file(inode);
+  pass.has_unreadable_range = false;
+  pass.has_lost_range = false;
+  pass.has_misplaced_extent = false;
+  pass.awaits_segment_swap = false;
+  pass.is_dropped = true;
+  return true;
 }
 
 void QueuePlanner::drop_stale_task(InodeId inode, const pb::Task& task) {
   if (!passes_.contains(inode) && passes_.size() < kMaxPassCount) start_pass(inode, task);
-  if (!unplanned_inodes_.contains(inode)) return;
-  Pass& pass = passes_.at(inode);
-  drop_pass_if_stale(*context_.get_snapshot(), inode, pass);
-  if (!pass.unplanned_ranges.empty()) return;
+  const auto pass = passes_.find(inode);
+  if (pass == passes_.end() || pass->second.is_planned() ||
+      !drop_pass_if_stale(*context_.get_snapshot(), inode, pass->second)) {
+    return;
+  }
   unplanned_inodes_.erase(inode);
   end_pass_if_done(inode);
 }
 
-void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder,
-                             Plan& plan) {
-  builder.spend_budget(1);
-  drop_pass_if_stale(store, inode, pass);
-  OrderBuilder::Selection selection;
-  while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
-    auto& [begin, end] = pass.unplanned_ranges.back();
-    begin = builder.add_file_range(inode, begin, end, selection);
-    if (begin >= end) pass.unplanned_ranges.pop_back();
+void QueuePlanner::plan_file(const Reader& store, InodeId inode, ByteRanges ranges,
+                             OrderBuilder& builder, Plan& plan) {
+  Pass& pass = passes_.at(inode);
+  const ByteRanges blocked_ranges = take_blocked_ranges(inode, ranges);
+  if (!ranges.empty()) {
+    builder.spend_budget(1);
+    if (drop_pass_if_stale(store, inode, pass)) return;
   }
-  pass.unplanned_ranges.insert(pass.unplanned_ranges.end(), selection.deferred_ranges.rbegin(),
-                               selection.deferred_ranges.rend());
+  OrderBuilder::Selection selection;
+  while (!ranges.empty() && builder.can_continue()) {
+    auto& [begin, end] = ranges.back();
+    begin = builder.add_file_range(inode, begin, end, selection);
+    if (begin >= end) ranges.pop_back();
+  }
+  std::ranges::copy(ranges, std::back_inserter(pass.unplanned_ranges));
+  std::ranges::copy(blocked_ranges, std::back_inserter(pass.unplanned_ranges));
+  std::ranges::sort(pass.unplanned_ranges, std::greater());
+  for (const auto& [range, hosts] : selection.deferred_ranges) {
+    deferred_ranges_.add_range(range, hosts);
+    pass.deferred_length += range.end - range.begin;
+  }
   pass.has_misplaced_extent |= selection.has_misplaced_extent;
   pass.awaits_segment_swap |= selection.awaits_segment_swap;
   for (const FileRange& range : selection.added_ranges) {
@@ -261,7 +325,7 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
 
 void QueuePlanner::end_pass_if_done(InodeId inode) {
   const Pass& pass = passes_.at(inode);
-  if (pass.claimed_range_count > 0 || !pass.unplanned_ranges.empty()) return;
+  if (pass.claimed_range_count > 0 || !pass.is_planned()) return;
   if (pass.has_misplaced_extent) repair_wait_deadline_ = context_.get_time() + 2 * kRetryDelay;
   if (pass.has_unreadable_range || pass.has_misplaced_extent || pass.awaits_segment_swap) {
     erase_pass(inode);
@@ -356,8 +420,8 @@ void QueuePlanner::add_backlog(Backlog& backlog) const {
   uint64_t other_bytes = queue_.task_bytes();
   for (const auto& [inode, pass] : passes_) {
     other_bytes -= std::min(other_bytes, pass.counted_bytes);
-    if (pass.unplanned_ranges.empty() && pass.claimed_range_count == 0) continue;
-    uint64_t unplanned_length = 0;  // Includes holes, unlike `counted_bytes`.
+    if (pass.is_planned() && pass.claimed_range_count == 0) continue;
+    uint64_t unplanned_length = pass.deferred_length;  // Includes holes, unlike `counted_bytes`.
     for (const auto& [begin, end] : pass.unplanned_ranges) unplanned_length += end - begin;
     const uint64_t unplanned_bytes =
         pass.counted_bytes - std::min(pass.counted_bytes, pass.planned_bytes);

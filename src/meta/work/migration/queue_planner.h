@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "meta/leader_service.h"
 #include "meta/work/migration/segment_swap_planner.h"
@@ -35,9 +36,11 @@ class QueuePlanner {
   void update_queue(const pb::WorkQueue& queue, InodeId first_added_inode);
   const pb::WorkQueue& get_queue() const { return queue_; }
 
-  /// Claims about `max_bytes` of the next ranges. With 0, only finishes the tasks that need no
-  /// copy.
-  Plan plan_order(uint64_t max_bytes);
+  /// Claims about `max_bytes` of the next ranges, preferably with copies on `host`. With 0, only
+  /// finishes the tasks that need no copy.
+  Plan plan_order(uint64_t max_bytes, std::string_view host);
+  /// Returns true if enough ranges for an order are known to have copies on `host`.
+  bool has_local_ranges(std::string_view host) const;
   /// Claims a packed segment of at most `max_bytes`, if one is ready to be swapped as a whole.
   std::optional<Plan> plan_segment_swap(uint64_t max_bytes);
   /// See SegmentSwapPlanner.
@@ -74,7 +77,8 @@ class QueuePlanner {
 
   struct Pass {
     uint64_t generation = 0;
-    ByteRanges unplanned_ranges;  ///< The last is next.
+    ByteRanges unplanned_ranges;   ///< The last is next.
+    uint64_t deferred_length = 0;  ///< Of its ranges in `deferred_ranges_`.
     uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
     bool has_unreadable_range = false;  ///< Another pass may read it.
@@ -85,6 +89,8 @@ class QueuePlanner {
     bool is_dropped = false;            ///< It ended with unexamined ranges.
     uint64_t counted_bytes = 0;         ///< Of its task.
     uint64_t claimed_bytes = 0;         ///< The part of `planned_bytes` that is not swapped yet.
+
+    bool is_planned() const { return unplanned_ranges.empty() && deferred_length == 0; }
   };
 
   /// Starts passes for the next tasks. Returns false if there are none for now.
@@ -96,12 +102,20 @@ class QueuePlanner {
   bool is_waiting_for_scan() const;
   bool is_cool(const pb::Task& task) const;
   void schedule_retry(InodeId inode);
-  void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);
+  void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan,
+                   absl::FunctionRef<bool()> can_continue);
+  void plan_local_order(const Reader& store, uint64_t max_bytes, std::string_view host,
+                        OrderBuilder& builder, Plan& plan);
+  /// Adds the deferred ranges on `host`, or on any host, until the order is full.
+  void plan_deferred_ranges(const Reader& store, std::optional<std::string_view> host,
+                            OrderBuilder& builder, Plan& plan);
   /// Removes and returns the parts of `ranges` that must wait for other queues' claims.
   ByteRanges take_blocked_ranges(InodeId inode, ByteRanges& ranges) const;
-  void plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder, Plan& plan);
-  /// Ends the planning of `pass`, if its task needs no further copy.
-  void drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass);
+  /// Adds or defers `ranges`, and moves what remains of them to the pass's unplanned ranges.
+  void plan_file(const Reader& store, InodeId inode, ByteRanges ranges, OrderBuilder& builder,
+                 Plan& plan);
+  /// Ends the planning of `pass` and returns true, if its task needs no further copy.
+  bool drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass);
   /// Returns true if a job must stop waiting for `range`, whose read has just failed.
   bool is_range_lost(const FileRange& range, bool has_met_damage) const;
   void end_pass_if_done(InodeId inode);
@@ -113,6 +127,7 @@ class QueuePlanner {
   SegmentSwapPlanner segment_swaps_{context_, shared_};
   absl::flat_hash_map<InodeId, Pass> passes_;
   absl::btree_set<InodeId> unplanned_inodes_;
+  DeferredRanges deferred_ranges_;
   std::vector<InodeId> completed_inodes_;
   size_t claimed_range_count_ = 0;
   uint64_t planned_bytes_ = 0;  ///< The sum over `passes_`.

@@ -43,6 +43,13 @@ constexpr int kMaxBackoffSteps = 10;
 /// A migrator spends about as long on one range as on this many bytes.
 constexpr uint64_t kRangeCostBytes = 16 * kKiB;
 
+/// A queue with fewer unplanned bytes is ending.
+constexpr uint64_t kEndingBytes = 16 * kMinOrderBytes;
+
+uint64_t get_copy_cost(const std::vector<FileRange>& ranges, uint64_t byte_count) {
+  return byte_count + ranges.size() * kRangeCostBytes;
+}
+
 /// Returns the user of a job's queue. Any other queue is an owner itself, with an ID above 2^32.
 uint64_t get_owner(const pb::WorkQueue& queue) {
   return queue.has_spec() ? queue.spec().user() : queue.id();
@@ -190,8 +197,9 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
   return std::max(size - size % stripe_size, stripe_size);
 }
 
-std::optional<QueuePlanner::Plan> QueueScheduler::plan_queue(Queue& queue, uint64_t max_bytes) {
-  QueuePlanner::Plan plan = queue.planner.plan_order(max_bytes);
+std::optional<QueuePlanner::Plan> QueueScheduler::plan_queue(Queue& queue, uint64_t max_bytes,
+                                                             std::string_view host) {
+  QueuePlanner::Plan plan = queue.planner.plan_order(max_bytes, host);
   propose_completions(queue);
   if (!plan.ranges.empty()) return plan;
   if (plan.is_out_of_budget) shared_.request_dispatch();
@@ -218,11 +226,26 @@ void QueueScheduler::charge_owner(Queue& queue, const QueuePlanner::Plan& plan) 
   queue.last_turn = ++turn_count_;
   virtual_time_ = get_start_tag(queue);
   finish_tags_[get_owner(queue.planner.get_queue())] =
-      virtual_time_ + plan.byte_count + plan.ranges.size() * kRangeCostBytes;
+      virtual_time_ + get_copy_cost(plan.ranges, plan.byte_count);
   std::erase_if(finish_tags_, [&](const auto& entry) { return entry.second <= virtual_time_; });
 }
 
-std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_count) {
+bool QueueScheduler::has_local_ranges(std::string_view host) const {
+  return std::ranges::any_of(queues_, [&](const auto& entry) {
+    const Queue& queue = entry.second;
+    return queue.planner.has_local_ranges(host) && !is_paused(queue.planner.get_queue()) &&
+           context_.get_time() >= queue.next_claim_time;
+  });
+}
+
+bool QueueScheduler::is_ending(QueueId id) const {
+  const QueuePlanner& planner = queues_.at(id).planner;
+  return get_length(planner.get_queue().scans()) == 0 &&
+         planner.get_unplanned_bytes() < kEndingBytes;
+}
+
+std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_count,
+                                                            std::string_view host) {
   for (Queue* candidate : rank_queues()) {
     Queue& queue = *candidate;
     if (!can_claim(queue)) continue;
@@ -230,7 +253,7 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_coun
     const pb::Policy& policy = *cluster->find_policy(queue.planner.get_queue().policy());
     const uint64_t space_limit = space_budget_.get_order_limit(policy);
     auto plan = space_limit == 0 ? std::nullopt : queue.planner.plan_segment_swap(space_limit);
-    if (!plan) plan = plan_queue(queue, get_order_size(queue, policy, migrator_count));
+    if (!plan) plan = plan_queue(queue, get_order_size(queue, policy, migrator_count), host);
     if (!plan) continue;
     space_budget_.start_order(policy, plan->byte_count);
     charge_owner(queue, *plan);
@@ -276,8 +299,22 @@ void QueueScheduler::withdraw_copy(QueueId id, const std::vector<FileRange>& ran
   planner.release_ranges(ranges, /*is_swapped=*/false, {});
 }
 
+bool QueueScheduler::revoke_overdue_copy(QueueId id, const std::vector<FileRange>& ranges,
+                                         uint64_t byte_count, Duration duration) {
+  Queue& queue = queues_.at(id);
+  // The swap of a whole segment is prepared on the shard, and a limit would charge the bytes twice.
+  if (ranges.front().inode == 0 || get_bandwidth_limit(queue) > 0 || !is_ending(id) ||
+      !queue.durations.is_overdue(get_copy_cost(ranges, byte_count), duration)) {
+    return false;
+  }
+  queue.durations.record_revoked_copy();
+  withdraw_copy(id, ranges, byte_count);
+  return true;
+}
+
 void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& ranges,
-                                 uint64_t byte_count, const pb::ClaimResult& result) {
+                                 uint64_t byte_count, Duration duration,
+                                 const pb::ClaimResult& result) {
   Queue& queue = queues_.at(id);
   --queue.order_count;
   space_budget_.finish_order(
@@ -286,7 +323,12 @@ void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& range
   queue.planner.release_ranges(ranges, is_swapped, result);
   queue.failure_count =
       result.has_error() ? std::min(queue.failure_count + 1, kMaxBackoffSteps) : 0;
-  if (!result.has_error()) queue.progress_deadline = context_.get_time() + kProgressTimeout;
+  if (!result.has_error()) {
+    queue.progress_deadline = context_.get_time() + kProgressTimeout;
+    if (ranges.front().inode != 0) {
+      queue.durations.record_finished_copy(get_copy_cost(ranges, byte_count), duration);
+    }
+  }
   queue.last_error = result.error().message();
   if (!is_swapped) {
     queue.next_claim_time = std::max(
@@ -298,7 +340,7 @@ void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& range
 void QueueScheduler::finish_idle_tasks() {
   for (auto& [id, queue] : queues_) {
     if (!queue.planner.has_claims() && queue.planner.get_queue().task_count() > 0) {
-      plan_queue(queue, 0);
+      plan_queue(queue, 0, {});
     }
     if (queue.planner.check_segments()) shared_.request_dispatch();
   }

@@ -4,6 +4,7 @@
 
 #include "meta/work/migration/backlog_audit.h"
 #include "meta/work/migration/bottleneck_tracker.h"
+#include "meta/work/migration/copy_durations.h"
 #include "meta/work/migration/queue_planner.h"
 #include "meta/work/queues/space_budget.h"
 
@@ -19,16 +20,24 @@ class QueueScheduler {
 
   void tick();
   void update_queue(const QueueChanged& change);
-  /// The order's segments have read capabilities.
-  std::optional<QueuePlanner::Plan> plan_copy(size_t migrator_count);
+  /// Prefers sources on `host`. The order's segments have read capabilities.
+  std::optional<QueuePlanner::Plan> plan_copy(size_t migrator_count, std::string_view host);
+  /// Returns true if plan_copy is likely to find an order that `host` reads locally.
+  bool has_local_ranges(std::string_view host) const;
+  /// Returns true if only the last few orders of the queue remain to be planned.
+  bool is_ending(QueueId id) const;
   /// Undoes a plan that no migrator has taken.
   void withdraw_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count);
   void finish_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
-                   const pb::ClaimResult& result);
+                   Duration duration, const pb::ClaimResult& result);
+  /// Undoes a plan and returns true, if the queue is ending and the copy has lasted far longer than
+  /// its others.
+  bool revoke_overdue_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
+                           Duration duration);
   /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
   void finish_idle_tasks();
 
-  /// Makes later orders come from the mirrors of common hosts.
+  /// Makes later orders come from the mirrors on one host.
   void enable_locality() { shared_.has_local_migrators = true; }
   void add_waits(const pb::QueueWaits& report);
   /// Records, for each queue, why an idle migrator has just found no order.
@@ -62,6 +71,7 @@ class QueueScheduler {
     std::string last_error;
     int order_count = 0;  ///< Planned and not finished.
     BottleneckTracker bottleneck;
+    CopyDurations durations;
   };
 
   Status check_policy(PolicyId id) const;
@@ -78,7 +88,8 @@ class QueueScheduler {
   double get_bandwidth_limit(const Queue& queue) const;
   /// Returns 0 if the tier has no space for another order now.
   uint64_t get_order_size(const Queue& queue, const pb::Policy& policy, size_t migrator_count);
-  std::optional<QueuePlanner::Plan> plan_queue(Queue& queue, uint64_t max_bytes);
+  std::optional<QueuePlanner::Plan> plan_queue(Queue& queue, uint64_t max_bytes,
+                                               std::string_view host);
   void prepare_order(pb::CopyOrder& order) const;
   void propose_completions(Queue& queue);
 

@@ -1,7 +1,5 @@
 #include "meta/work/queues/locality.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "exnode/policy.h"
 
 namespace exnode::meta {
@@ -40,33 +38,37 @@ std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const Clu
   return hosts;
 }
 
-bool can_sources_saturate(const pb::CopyOrder& order, const ClusterView& cluster,
-                          const std::function<bool(const std::string& host)>& has_migrator) {
-  const pb::DepotInfo* source = cluster.find_depot(order.segments(0).fragments(0).depot());
-  const pb::Policy* policy = cluster.find_policy(order.policy());
-  if (source == nullptr || policy == nullptr) return false;
-  absl::flat_hash_set<std::string_view> hosts;
-  size_t destination_count = 0;
-  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
-    if (depot.tier() == source->tier() && has_migrator(depot.host())) hosts.insert(depot.host());
-    if (depot.tier() == policy->tier()) ++destination_count;
-  }
-  return hosts.size() * kMinWorkersPerMigrator * get_fragment_count(*policy) >=
-         kStreamsPerDepot * destination_count;
-}
-
-bool CommonHosts::try_add_source(const pb::Segment& segment) {
-  if (segment.data_count() != 1) return true;
-  std::vector<std::string_view> hosts;
+HostList list_mirror_hosts(const pb::Segment& segment, const ClusterView& cluster) {
+  HostList hosts;
+  if (segment.data_count() != 1) return hosts;
   for (const pb::Fragment& fragment : segment.fragments()) {
-    const pb::DepotInfo* depot = cluster_.find_depot(fragment.depot());
-    if (depot != nullptr && (hosts_.empty() || std::ranges::count(hosts_, depot->host()) > 0)) {
+    const pb::DepotInfo* depot = cluster.find_depot(fragment.depot());
+    if (depot != nullptr && std::ranges::count(hosts, depot->host()) == 0) {
       hosts.emplace_back(depot->host());
     }
   }
-  if (hosts.size() < std::min<size_t>(hosts_.size(), 2)) return false;
-  hosts_ = std::move(hosts);
-  return true;
+  return hosts;
+}
+
+absl::flat_hash_set<std::string> list_source_tier_hosts(const pb::CopyOrder& order,
+                                                        const ClusterView& cluster) {
+  absl::flat_hash_set<std::string> hosts;
+  const pb::DepotInfo* source = cluster.find_depot(order.segments(0).fragments(0).depot());
+  if (source == nullptr) return hosts;
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (depot.tier() == source->tier()) hosts.insert(depot.host());
+  }
+  return hosts;
+}
+
+bool can_saturate_destination(const pb::CopyOrder& order, const ClusterView& cluster,
+                              size_t migrator_count) {
+  const pb::Policy* policy = cluster.find_policy(order.policy());
+  if (policy == nullptr) return false;
+  const size_t destination_count =
+      std::ranges::count(cluster.get_map().depots(), policy->tier(), &pb::DepotInfo::tier);
+  return migrator_count * kMinWorkersPerMigrator * get_fragment_count(*policy) >=
+         kStreamsPerDepot * destination_count;
 }
 
 }  // namespace exnode::meta

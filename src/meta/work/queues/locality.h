@@ -1,10 +1,12 @@
 #pragma once
 
-#include <functional>
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 #include <vector>
 
 #include "exnode/cluster_view.h"
+#include "meta/work/queues/deferred_ranges.h"
 #include "proto/work_claims.pb.h"
 
 namespace exnode::meta {
@@ -13,22 +15,16 @@ namespace exnode::meta {
 /// quarter of what one host can hold: all of a mirror, or one data fragment of a coded segment.
 std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const ClusterView& cluster);
 
-/// Returns true if the migrators on the hosts of the order's source tier have enough workers to
-/// keep all depots of its destination tier busy.
-bool can_sources_saturate(const pb::CopyOrder& order, const ClusterView& cluster,
-                          const std::function<bool(const std::string& host)>& has_migrator);
+/// Returns the distinct hosts that hold a copy of `segment`, or none if it is coded.
+HostList list_mirror_hosts(const pb::Segment& segment, const ClusterView& cluster);
 
-/// The hosts that hold a copy of every mirror that an order has accepted.
-class CommonHosts {
- public:
-  explicit CommonHosts(const ClusterView& cluster) : cluster_(cluster) {}
+/// Returns the hosts with a depot in the tier of the order's first source.
+absl::flat_hash_set<std::string> list_source_tier_hosts(const pb::CopyOrder& order,
+                                                        const ClusterView& cluster);
 
-  /// Accepts `segment` unless that would leave a single host of several. Always accepts a code.
-  bool try_add_source(const pb::Segment& segment);
-
- private:
-  const ClusterView& cluster_;
-  std::vector<std::string_view> hosts_;  ///< Empty before the first mirror.
-};
+/// Returns true if `migrator_count` migrators have enough workers to keep all depots of the order's
+/// destination tier busy.
+bool can_saturate_destination(const pb::CopyOrder& order, const ClusterView& cluster,
+                              size_t migrator_count);
 
 }  // namespace exnode::meta

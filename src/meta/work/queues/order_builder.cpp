@@ -19,15 +19,11 @@ constexpr uint64_t kMaxExcessLength = kMiB;
 constexpr uint64_t kSmallExtentLength = 256 * kKiB;
 constexpr size_t kMinFragmentedRun = 8;
 
-/// An extent of these lengths decides whether it and the shorter ones after it are deferred. A
-/// later decision in the same range divides the file between segments, so it needs a longer extent.
+/// An extent of these lengths decides under which hosts it and the shorter ones after it are
+/// deferred. A later decision in the same range divides the file between segments, so it needs a
+/// longer extent.
 constexpr uint64_t kMinFirstRunLength = 128 * kKiB;
 constexpr uint64_t kMinLaterRunLength = 2 * kMiB;
-/// After this many deferrals, an order ends if it has kMinLocalOrderBytes, or else takes any
-/// source up to kMaxMixedOrderBytes. No migrator can read such an order locally.
-constexpr int kMaxDeferralCount = 256;
-constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
-constexpr uint64_t kMaxMixedOrderBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -89,16 +85,18 @@ std::vector<bool> OrderBuilder::select_extents(const std::vector<Extent>& extent
   return is_selected;
 }
 
-bool OrderBuilder::should_defer(const Extent& extent) {
-  if (!common_hosts_ || byte_count_ >= max_bytes_ ||
-      common_hosts_->try_add_source(load_source(extent.segment).record.segment())) {
-    return false;
-  }
-  if (++deferral_count_ <= kMaxDeferralCount) return true;
-  is_full_ = byte_count_ >= kMinLocalOrderBytes;
-  max_bytes_ = std::min(max_bytes_, kMaxMixedOrderBytes);
-  common_hosts_.reset();
-  return false;
+void OrderBuilder::stop_deferring() {
+  is_deferring_ = false;
+  budget_ = kReadBudget;
+}
+
+pb::CopyOrder OrderBuilder::take_order() {
+  std::sort(order_.mutable_ranges()->pointer_begin(), order_.mutable_ranges()->pointer_end(),
+            [](const pb::CopyRange* left, const pb::CopyRange* right) {
+              return std::pair(left->inode(), left->source().offset()) <
+                     std::pair(right->inode(), right->source().offset());
+            });
+  return std::move(order_);
 }
 
 uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
@@ -136,11 +134,14 @@ uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t en
   uint64_t next =
       extents.size() < kMaxExtentsPerScan ? end : extents.back().offset + extents.back().length;
   FileRange run{inode, begin};
-  bool is_deferred = false;
+  HostList run_hosts;  // Empty unless the run is deferred.
   const auto finish_run = [&](uint64_t offset) {
     run.end = offset;
-    if (is_deferred) selection.deferred_ranges.emplace_back(run.begin, run.end);
-    if (run.byte_count > 0) selection.added_ranges.push_back(run);
+    if (!run_hosts.empty()) {
+      selection.deferred_ranges.push_back({{inode, run.begin, run.end, run.byte_count}, run_hosts});
+    } else if (run.byte_count > 0) {
+      selection.added_ranges.push_back(run);
+    }
     run = {inode, offset};
   };
   uint64_t min_deciding_length = kMinFirstRunLength;
@@ -154,14 +155,18 @@ uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t en
       selection.awaits_segment_swap = true;
       continue;
     }
-    if (extent.length >= min_deciding_length) {
+    if (is_deferring_ && extent.length >= min_deciding_length) {
       min_deciding_length = kMinLaterRunLength;
-      if (should_defer(extent) != is_deferred) {
+      HostList hosts = list_mirror_hosts(load_source(extent.segment).record.segment(), cluster_);
+      if (hosts != run_hosts) {
         finish_run(extent.offset);
-        is_deferred = !is_deferred;
+        run_hosts = std::move(hosts);
       }
     }
-    if (is_deferred) continue;
+    if (!run_hosts.empty()) {
+      run.byte_count += extent.length;
+      continue;
+    }
     const uint64_t length = add_extent(inode, extent);
     run.byte_count += length;
     if (length > 0) run.sources.push_back(extent);

@@ -49,15 +49,19 @@ class OrderBuilder {
 
   struct Selection {
     std::vector<FileRange> added_ranges;
-    std::vector<std::pair<uint64_t, uint64_t>> deferred_ranges;  ///< Left for other orders.
+    /// With the hosts that hold a copy. Their names are valid as long as the ClusterView.
+    std::vector<std::pair<DeferredRange, HostList>> deferred_ranges;
     bool has_misplaced_extent = false;  ///< A job must wait until repair has moved a fragment.
     bool awaits_segment_swap = false;   ///< An extent was left to the swap of its whole segment.
   };
   using SegmentPredicate = std::function<bool(const pb::SegmentRecord&)>;
 
-  /// Defers extents whose copies are on other hosts than the order's, so that one migrator can read
-  /// all of it locally.
-  void require_common_hosts() { common_hosts_.emplace(cluster_); }
+  /// Defers all but the shortest mirrored extents instead of adding them, so that the caller can
+  /// select those that one migrator reads locally.
+  void start_deferring() { is_deferring_ = true; }
+  /// Also renews the budget.
+  void stop_deferring();
+  void limit_size(uint64_t max_bytes) { max_bytes_ = std::min(max_bytes_, max_bytes); }
   /// Leaves out the extents of the segments that need a copy and for which `predicate` holds.
   void exclude_segments(SegmentPredicate predicate) { awaits_segment_swap_ = std::move(predicate); }
   /// Adds or defers selected extents of [begin, end), and appends their ranges to `selection`.
@@ -70,8 +74,8 @@ class OrderBuilder {
   bool is_out_of_budget() const { return budget_ <= 0; }
   bool can_continue() const { return !is_full() && !is_out_of_budget(); }
   uint64_t get_byte_count() const { return byte_count_; }
-  /// The segments have no capabilities.
-  pb::CopyOrder take_order() { return std::move(order_); }
+  /// The ranges are in file order. The segments have no capabilities.
+  pb::CopyOrder take_order();
 
  private:
   struct Source {
@@ -84,7 +88,6 @@ class OrderBuilder {
   Source& load_source(SegmentId id);
   bool needs_copy(const pb::SegmentRecord& record) const;
   std::vector<bool> select_extents(const std::vector<Extent>& extents);
-  bool should_defer(const Extent& extent);
   /// Returns the number of leading bytes of `extent` that fit.
   uint64_t add_extent(InodeId inode, const Extent& extent);
 
@@ -96,8 +99,7 @@ class OrderBuilder {
   const SourceSegments& claimed_sources_;
   SegmentPredicate awaits_segment_swap_;
   absl::node_hash_map<SegmentId, Source> sources_;
-  std::optional<CommonHosts> common_hosts_;
-  int deferral_count_ = 0;
+  bool is_deferring_ = false;
   pb::CopyOrder order_;
   uint64_t byte_count_ = 0;
   int budget_;
