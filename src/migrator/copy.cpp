@@ -190,8 +190,8 @@ Result<std::shared_ptr<client::Reservation>> reserve_target(client::ReservationP
 
 }  // namespace
 
-Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContext& claim,
-                                     const pb::CopyOrder& order) {
+Result<CopiedSegment> execute_copy(const Services& services, const ClaimContext& claim,
+                                   const pb::CopyOrder& order) {
   WaitMeter meter(services.waits, services.depots, services.probe, services.host, claim.shard,
                   order.queue());
   const auto step_bytes = get_step_bytes(order, *services.meta.get_cluster());
@@ -217,7 +217,7 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
   meter.record_shard_wait(start_time);
   client::SegmentWriter writer(services.depots, reservation->get_segment(), claim.priority);
   SwapBuilder swaps(order, reservation->get_segment().id());
-  UnreadableFiles unreadable;
+  CopiedSegment copy{.reservation = reservation};
   while (!source.is_at_end()) {
     if (step_bytes) {
       TRY(writer.send_stripes(claim.stop_token));
@@ -231,22 +231,24 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
     if (order.prepared_swap() != 0 && !chunk.unreadable_ranges.empty()) {
       return std::unexpected(chunk.unreadable_ranges.front().second);
     }
-    record_unreadable_ranges(order, chunk, unreadable);
+    record_unreadable_ranges(order, chunk, copy.unreadable);
     if (chunk.pieces.empty()) continue;
     swaps.add_chunk(chunk, TRY(writer.append(chunk.bytes, claim.stop_token)));
     get_metrics().copied_bytes.Increment(static_cast<double>(get_total_size(chunk.bytes)));
   }
-  if (writer.get_length() == 0) return unreadable;
-  const pb::SegmentProgress progress = TRY(writer.finish(claim.stop_token));
-  const TimePoint swap_time = Clock::now();
-  if (order.prepared_swap() == 0) {
-    TRY(send_swaps(services.meta, claim, swaps.take_requests(progress)));
-  } else {
-    const uint64_t byte_count = TRY(swap_segment(services.meta, claim, order, progress));
-    get_metrics().swapped_bytes.Increment(static_cast<double>(byte_count));
-  }
-  meter.record_shard_wait(swap_time);
-  return unreadable;
+  if (writer.get_length() == 0) return copy;
+  copy.progress = TRY(writer.finish(claim.stop_token));
+  copy.swap_requests = swaps.take_requests(copy.progress);
+  return copy;
+}
+
+Status execute_swap(client::MetaClient& meta, const ClaimContext& claim, const pb::CopyOrder& order,
+                    const CopiedSegment& copy) {
+  if (copy.progress.length() == 0) return {};
+  if (order.prepared_swap() == 0) return send_swaps(meta, claim, copy.swap_requests);
+  const uint64_t byte_count = TRY(swap_segment(meta, claim, order, copy.progress));
+  get_metrics().swapped_bytes.Increment(static_cast<double>(byte_count));
+  return {};
 }
 
 void register_copy_metrics() { get_metrics(); }

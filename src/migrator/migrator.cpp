@@ -14,6 +14,7 @@
 #include "migrator/claim_pool.h"
 #include "migrator/copy.h"
 #include "migrator/repair.h"
+#include "migrator/swap_executor.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::migrator {
@@ -49,7 +50,8 @@ class Migrator : public Daemon {
         depots_(*meta_, transfer_runtime_, credentials, config.encrypt_remote_data, config.host),
         reservations_(*meta_, depots_, *runtime_, pb::PRIORITY_MIGRATION),
         host_(get_host_name(config)),
-        claims_(*meta_, waits_, config.host) {
+        claims_(*meta_, waits_, config.host),
+        swaps_(get_worker_count(config)) {
     register_copy_metrics();
     transfer_runtime_.lower_priority();
     for (uint32_t count = get_worker_count(config); count > 0; --count) {
@@ -66,7 +68,7 @@ class Migrator : public Daemon {
         if (try_start_paced_claim(*assignment)) continue;
         assignment->claim.mutable_copy()->clear_duration_ms();
       }
-      run_claim(*assignment);
+      run_claim(std::move(*assignment));
     }
   }
 
@@ -82,42 +84,60 @@ class Migrator : public Daemon {
     return true;
   }
 
-  void run_claim(const ClaimPool::Assignment& assignment) {
+  void run_claim(ClaimPool::Assignment assignment) {
     std::optional<UrgentWorkScope> urgency;
     if (assignment.context.priority == pb::PRIORITY_REPAIR) urgency.emplace();
     set_background_thread(true);
-    const ClaimContext& context = assignment.context;
-    pb::ClaimResult result;
-    result.set_claim(assignment.claim.id());
     const TimePoint start_time = Clock::now();
-    if (const Status status = execute_claim(assignment, result); !status) {
-      spdlog::warn("claim failed: shard={} claim={} error={}", context.shard, result.claim(),
-                   status.error());
-      if (is_reservation_stale(status.error().code)) {
-        reservations_.discard_prefetched(context.shard);
-      }
-      *result.mutable_error() = rpc::encode_error(status.error());
+    const auto& [context, claim] = assignment;
+    if (claim.has_repair()) {
+      return finish_claim(assignment, start_time,
+                          execute_repair(get_services(), context, claim.repair()));
     }
-    claim_seconds_.Observe(get_seconds(Clock::now() - start_time));
-    set_background_thread(false);  // The heartbeats need the lock of `claims_`.
-    claims_.finish_claim(context.shard, std::move(result));
+    auto copy = claim.has_copy() ? execute_copy(get_services(), context, claim.copy())
+                                 : make_error(ErrorCode::kUnsupportedVersion,
+                                              "the claim has an unknown kind of order");
+    if (!copy) return finish_claim(assignment, start_time, std::unexpected(copy.error()));
+    set_background_thread(false);
+    const ShardId shard = context.shard;
+    WaitMeter meter(waits_, depots_, probe_, host_, shard, claim.copy().queue());
+    const TimePoint swap_time = Clock::now();
+    swaps_.run_swap(shard, [this, assignment = std::move(assignment), start_time,
+                            copy = std::move(*copy)] { run_swap(assignment, start_time, copy); });
+    meter.record_shard_wait(swap_time);
   }
 
-  Status execute_claim(const ClaimPool::Assignment& assignment, pb::ClaimResult& result) {
-    const Services services{*meta_, depots_, reservations_, pace_, waits_, probe_, host_};
-    const auto& [context, claim] = assignment;
-    if (claim.has_repair()) return execute_repair(services, context, claim.repair());
-    if (!claim.has_copy()) {
-      return make_error(ErrorCode::kUnsupportedVersion, "the claim has an unknown kind of order");
-    }
-    const UnreadableFiles unreadable = TRY(execute_copy(services, context, claim.copy()));
-    if (unreadable.inodes.empty()) return {};
+  void run_swap(const ClaimPool::Assignment& assignment, TimePoint start_time,
+                const CopiedSegment& copy) {
+    set_background_thread(assignment.context.priority != pb::PRIORITY_REPAIR);
+    const Status status = execute_swap(*meta_, assignment.context, assignment.claim.copy(), copy);
+    const UnreadableFiles& unreadable = copy.unreadable;
+    if (!status || unreadable.inodes.empty()) return finish_claim(assignment, start_time, status);
+    pb::ClaimResult result;
     result.mutable_unreadable_inodes()->Add(unreadable.inodes.begin(), unreadable.inodes.end());
     for (const InodeId inode : unreadable.inodes) {
       if (!unreadable.unavailable_inodes.contains(inode)) result.add_damaged_inodes(inode);
     }
-    return std::unexpected(unreadable.first_error);
+    finish_claim(assignment, start_time, std::unexpected(unreadable.first_error),
+                 std::move(result));
   }
+
+  void finish_claim(const ClaimPool::Assignment& assignment, TimePoint start_time,
+                    const Status& status, pb::ClaimResult result = {}) {
+    const ShardId shard = assignment.context.shard;
+    result.set_claim(assignment.claim.id());
+    if (!status) {
+      spdlog::warn("claim failed: shard={} claim={} error={}", shard, result.claim(),
+                   status.error());
+      if (is_reservation_stale(status.error().code)) reservations_.discard_prefetched(shard);
+      *result.mutable_error() = rpc::encode_error(status.error());
+    }
+    claim_seconds_.Observe(get_seconds(Clock::now() - start_time));
+    set_background_thread(false);  // The heartbeats need the lock of `claims_`.
+    claims_.finish_claim(shard, std::move(result));
+  }
+
+  Services get_services() { return {*meta_, depots_, reservations_, pace_, waits_, probe_, host_}; }
 
   const std::unique_ptr<rpc::Runtime> runtime_;  // For heartbeats and probes, at normal priority.
   rpc::Runtime transfer_runtime_;
@@ -131,6 +151,7 @@ class Migrator : public Daemon {
   prometheus::Histogram& claim_seconds_ =
       get_latency_histogram("exnode_migrator_claim_seconds", "Time to execute one order.");
   ClaimPool claims_;
+  SwapExecutor swaps_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
       HugePagePool::kTrimInterval,
       [&pool = HugePagePool::enable(/*needs_huge_pages=*/false)] { pool.trim(); });
