@@ -23,6 +23,7 @@ class QuotaController {
   void record_piece(Duration duration, TimePoint now);
   /// Returns whether the volume has recently served most pieces at once, but stalled so often that
   /// their mean was slow. Stalls that continue at kMinRate have another cause, and end the limit.
+  /// So have stalls that do not return when it ends, which is after seconds at first.
   bool has_quota(TimePoint now) const;
   /// Returns the bytes per second that apply while has_quota().
   uint64_t get_rate() const;
@@ -37,6 +38,9 @@ class QuotaController {
   std::atomic<uint32_t> block_sum_us_ = 0;
   std::atomic<uint32_t> block_fast_count_ = 0;
   std::atomic<uint32_t> stalled_block_count_ = 0;  // Consecutive ones.
+  std::atomic<uint32_t> fast_block_count_ = 0;  // Since the last recognition.
+  std::atomic<uint32_t> recognition_count_ = 0;
+  std::atomic<Duration> lifetime_;  // Of the limit, from `stall_time_`.
   std::atomic<TimePoint> stall_time_;
   std::atomic<uint32_t> min_rate_stall_count_ = 0;
   std::atomic<TimePoint> dismissal_time_;

@@ -275,6 +275,14 @@ class QuotaControllerTest : public testing::Test {
     }
   }
 
+  /// The stalls return whenever the limit ends.
+  void confirm_quota() {
+    for (int count = 0; count < 3; ++count) {
+      while (controller_.has_quota(now_)) record_pieces(1, 10ms);
+      exhaust_quota();
+    }
+  }
+
   QuotaController controller_;
   TimePoint now_{1h};
 };
@@ -314,15 +322,25 @@ TEST_F(QuotaControllerTest, HasNoQuotaJustAfterABoot) {
   EXPECT_FALSE(controller_.has_quota(TimePoint(10s)));
 }
 
+TEST_F(QuotaControllerTest, EndsTheLimitSecondsAfterEachBurstOfStalls) {
+  for (int burst_index = 0; burst_index < 5; ++burst_index) {
+    exhaust_quota();
+    ASSERT_TRUE(controller_.has_quota(now_));
+    now_ += 5s;
+    ASSERT_FALSE(controller_.has_quota(now_)) << burst_index;
+    record_pieces(2000, 250us);
+  }
+}
+
 TEST_F(QuotaControllerTest, RemembersAnExhaustedQuota) {
-  exhaust_quota();
+  confirm_quota();
   record_pieces(500, 250us);
   EXPECT_TRUE(controller_.has_quota(now_ + 1min));
   EXPECT_FALSE(controller_.has_quota(now_ + 1h));
 }
 
 TEST_F(QuotaControllerTest, AStallLowersTheRateAndSuspendsItsGrowth) {
-  exhaust_quota();
+  confirm_quota();
   const uint64_t initial_rate = controller_.get_rate();
   now_ += 2s;
   record_pieces(1, 95ms);
