@@ -19,8 +19,8 @@ class SwapExecutor {
   explicit SwapExecutor(size_t max_shard_swap_count)
       : max_shard_swap_count_(max_shard_swap_count) {}
 
-  /// Returns at once, unless kMaxSwapCount swaps, or `max_shard_swap_count` of `shard`, are pending.
-  /// It then runs `swap` on the calling thread, which thus takes no further claim.
+  /// Returns at once, unless kMaxSwapCount swaps, or `max_shard_swap_count` of `shard`, are
+  /// pending. It then runs `swap` on the calling thread, which thus takes no further claim.
   void run_swap(ShardId shard, TaskPool::Task swap);
 
  private:

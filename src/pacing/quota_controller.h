@@ -38,7 +38,7 @@ class QuotaController {
   std::atomic<uint32_t> block_sum_us_ = 0;
   std::atomic<uint32_t> block_fast_count_ = 0;
   std::atomic<uint32_t> stalled_block_count_ = 0;  // Consecutive ones.
-  std::atomic<uint32_t> fast_block_count_ = 0;  // Since the last recognition.
+  std::atomic<uint32_t> fast_block_count_ = 0;     // Since the last recognition.
   std::atomic<uint32_t> recognition_count_ = 0;
   std::atomic<Duration> lifetime_;  // Of the limit, from `stall_time_`.
   std::atomic<TimePoint> stall_time_;

@@ -57,6 +57,19 @@ bool can_exclude_slow_depot(DepotPool& depots, DepotId depot) {
   return std::ranges::count_if(depots.get_excluded_depots(), is_other_up) < kMaxSlowDepotCount;
 }
 
+/// Records that an append to `depot` lags although its channel advances.
+bool detect_overload(DepotPool& depots, DepotId depot) {
+  const auto cluster = depots.get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  return info != nullptr && info->state() == pb::DEPOT_STATE_UP &&
+         depots.get_overload_detector().record_lag(info->host(), Clock::now());
+}
+
+const char* describe_stall(Stall stall) {
+  if (stall == Stall::kSilent) return "it answers no probe";
+  return stall == Stall::kQueued ? "it answers only probes" : "it lags behind its peers";
+}
+
 void report_wait(const pb::Segment& segment, uint64_t pending_fragments, TimePoint start_time) {
   WaitObserver* observer = WaitObserver::get_current();
   if (observer == nullptr) return;
@@ -251,7 +264,6 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
   const bool has_stragglers = are_peers_idle && batches_.front().has_stragglers(Clock::now());
   const Duration age = Clock::now() - batches_.front().start_time;
   const bool is_lagging =
-      has_stragglers &&
       Clock::now() - due_time > kMinLagIntervalCount * get_stall_check_interval(priority_);
   lock.unlock();
   std::optional<Error> error;
@@ -261,7 +273,10 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
     const DepotId depot = segment_.fragments(index).depot();
     if ((pending_fragments & get_bit(index)) == 0) continue;
     const Stall stall = connection.detect_stall(transfer_, priority_, due_time);
-    if (stall == Stall::kNone && !is_lagging && age < kOverdueRequestAge) continue;
+    if (stall == Stall::kNone && age < kOverdueRequestAge &&
+        (!is_lagging || detect_overload(depots_, depot) || !has_stragglers)) {
+      continue;
+    }
     const bool is_up = depots_.is_up(depot);
     const bool is_slow = is_up && stall != Stall::kSilent;
     // While its peers are as slow, another upload would only add to their queues.
@@ -276,8 +291,9 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
     if (stall == Stall::kSilent) connection.mark_unresponsive();
     if (is_slow) exclusions[index] = connection.hold_exclusion();
     connection.exclude_for(kStallExclusion);
-    error = Error{ErrorCode::kBusy, fmt::format("depot {} at {} stalled an append to segment {}",
-                                                depot, connection.get_address(), segment_.id())};
+    error = Error{ErrorCode::kBusy,
+                  fmt::format("depot {} at {} stalled an append to segment {}: {}", depot,
+                              connection.get_address(), segment_.id(), describe_stall(stall))};
   }
   lock.lock();
   exclusions_.merge(exclusions);

@@ -9,6 +9,7 @@
 
 #include "client/data/depot_connection.h"
 #include "client/data/hedge_limiter.h"
+#include "client/data/overload_detector.h"
 #include "client/data/reachability_reporter.h"
 #include "client/latency_reporter.h"
 #include "client/meta/meta_client.h"
@@ -56,6 +57,7 @@ class DepotPool {
                       Duration latency) const;
 
   HedgeLimiter& get_hedge_limiter() { return hedge_limiter_; }
+  OverloadDetector& get_overload_detector() { return overload_detector_; }
   bool is_up(DepotId depot) const;
   /// Returns whether the cluster map lists `depot` as lost or replaced.
   bool is_lost(DepotId depot) const;
@@ -74,6 +76,7 @@ class DepotPool {
   const std::shared_ptr<SlowDepotDetector> detector_ = std::make_shared<SlowDepotDetector>();
   std::vector<DepotId> slow_depots_;  ///< Only check_slow_depots() uses it.
   HedgeLimiter hedge_limiter_;
+  OverloadDetector overload_detector_;
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
   std::shared_ptr<const Placer> placer_;

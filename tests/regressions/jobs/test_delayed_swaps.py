@@ -13,7 +13,7 @@ ORDER_COUNT = 5
 def test_worker_copies_one_further_order_during_a_swap(cluster):
     enable_fault_shim(cluster)
     cluster.create("--no-throttle", "--meta-shards=1", "--meta-nodes=1", "--migrators=1",
-                   "--depot-capacity=2GiB", make_depot_option(ssd=3, capacity=1))
+                   "--depot-capacity=16GiB", make_depot_option(ssd=3, capacity=1))
     del os.environ["LD_PRELOAD"]
     add_setting(cluster, "migrator0", "worker_count = 1")
     cluster.run_exnode("policy", "create", "target", "--copies=1", "--tier=capacity")

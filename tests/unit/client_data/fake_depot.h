@@ -66,6 +66,14 @@ class FakeDepot {
     for (auto& request : std::exchange(queued_requests_, {})) request();
   }
 
+  /// Serves the oldest request of a paused depot, if it has one.
+  void run_queued_request() {
+    const std::lock_guard lock(mutex_);
+    if (queued_requests_.empty()) return;
+    queued_requests_.front()();
+    queued_requests_.erase(queued_requests_.begin());
+  }
+
   template <typename Function>
   auto access_state(Function function) {
     const std::lock_guard lock(mutex_);

@@ -5,6 +5,7 @@
 #include "client/data/reservation_pool.h"
 #include "client/data/segment_reader.h"
 #include "client/data/segment_writer.h"
+#include "common/sleep.h"
 #include "test_cluster.h"
 
 namespace exnode::client {
@@ -271,6 +272,32 @@ TEST_F(SegmentTest, WriterWaitsForSlowDepotWithoutAlternative) {
   });
   ASSERT_TRUE(writer.append({Buffer::copy_from("bytes")}));
   EXPECT_EQ(writer.sync().value().length(), 5);
+}
+
+TEST_F(SegmentTest, WriterWaitsInAnAdvancingQueueDuringAnOverload) {
+  SegmentWriter writer(depots, reserve_segment(kMirrorPolicy));
+  const DepotId id = writer.get_segment().fragments(0).depot();
+  FakeDepot& depot = cluster.get_depot(id);
+  depot.set_paused(true);
+  pb::AppendRequest earlier_request;
+  earlier_request.add_checksums(compute_crc32c("x"));
+  for (AllocationId allocation = 1; allocation <= 20; ++allocation) {
+    earlier_request.set_allocation(allocation);
+    depots.get_connection(id)->start_append(Transfer::kAppend, earlier_request,
+                                            {Buffer::copy_from("x")}, [](const Status&) {});
+  }
+  const std::jthread server([&](const std::stop_token& stop_token) {
+    while (sleep_unless_stopped(50ms, stop_token)) {
+      for (const char* host : {"a", "b"})
+        depots.get_overload_detector().record_lag(host, Clock::now());
+      depot.run_queued_request();
+    }
+  });
+  ASSERT_TRUE(writer.append({Buffer::copy_from("bytes")}));
+  const auto progress = writer.sync();
+  // If `server` gets no core for 250 ms, the writer rightly finds the depot silent.
+  EXPECT_TRUE(progress || progress.error().message.ends_with("it answers no probe"))
+      << progress.error().message;
 }
 
 TEST_F(SegmentTest, HeartbeatReportsFinishedAndClosedReservations) {
