@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # One integration test runs a cluster of about 40 processes.
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # Regression tests have smaller clusters and mostly wait, so more run at once.
-REGRESSION_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
+REGRESSION_WORKER_COUNT ?= $(shell echo $$(( (3 * $(CORE_COUNT) + 3) / 4 )))
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # Tests act as other users, and inject faults with network namespaces and mounts.
 ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) PYTHONDONTWRITEBYTECODE=1) $(PYTHON)

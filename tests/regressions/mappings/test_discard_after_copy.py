@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support import create_file, make_depot_option, start_workers
+from support import create_file, get_worker_cpu, make_depot_option, start_workers
 
 FILE_COUNT = 4
 COPY_OFFSET = 1000
@@ -17,7 +17,7 @@ COPY_OFFSET = 1000
 def test_store_survives_return_of_starved_copy(cluster, opens_early):
     cluster.create("--no-throttle", make_depot_option(ssd=4))
     source = os.open(create_file(cluster.mounts[0] / "source", b"c", 0), os.O_RDONLY)
-    cpus = {max(os.sched_getaffinity(0))}
+    cpus = {get_worker_cpu()}
     is_starving = multiprocessing.RawValue("b")
 
     def occupy_cpu(_index):

@@ -7,8 +7,8 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster
-from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
-                     switch_user)
+from support import (USER_ID, capture_error, create_directory, get_worker_cpu, run_command,
+                     start_workers, switch_user)
 
 ROUND_COUNT = 80
 OWNER_ID = USER_ID + 1
@@ -39,7 +39,7 @@ def test_user_whom_both_states_deny_cannot_search_directory(cluster, reader_id):
             switch_user(USER_ID if is_denied_user else reader_id)
             barrier.wait()
             # A process with the lowest priority, which needs no privilege, wakes late.
-            os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+            os.sched_setaffinity(0, [get_worker_cpu()])
             if is_denied_user:
                 os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
             errors = set()

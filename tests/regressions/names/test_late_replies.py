@@ -3,7 +3,6 @@
 import contextlib
 import multiprocessing
 import os
-import random
 import signal
 import time
 from pathlib import Path
@@ -11,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from mount.test_pid_namespace import create_cluster
-from support import capture_error, check_precondition, create_directory, start_workers, wait_until
+from support import (capture_error, check_precondition, create_directory, get_worker_cpu,
+                     start_workers, wait_until)
 
 TIMEOUT_SECONDS = 0.3  # Exceeds the kernel's entry and attribute timeouts.
 MAX_STARVATION_SECONDS = 0.9
@@ -60,7 +60,7 @@ def wait_for_step(predicate, step_name):
 @contextlib.contextmanager
 def delay_reply(mount_pid, directory, call):
     """Makes the reply to `call(directory_descriptor)` wait for a CPU until the context ends."""
-    cpu = random.choice(list(os.sched_getaffinity(0)))
+    cpu = get_worker_cpu()
     caller_pid, is_starving = multiprocessing.RawValue("i"), multiprocessing.RawValue("i")
     start_event = multiprocessing.Event()
     descriptor = os.open(directory, os.O_RDONLY)
