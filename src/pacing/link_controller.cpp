@@ -18,13 +18,14 @@ constexpr double kMinBusyShare = 0.8;
 /// The times in which the rate doubles, before and after the first reduction.
 constexpr Duration kInitialDoublingTime = 700ms;
 constexpr Duration kDoublingTime = 1s;
+/// The same on a link with jitter, back to the rate before a much lower result.
+constexpr Duration kRecoveryDoublingTime = 250ms;
 
 /// A queue stands once this many pieces in a row were delayed, over this long.
 constexpr uint32_t kMinDelayedCount = 8;
 constexpr Duration kMinDelayedTime = 20ms;
-/// For this long, delays are those of the queue that a reduction or a foreground burst left.
+/// For this long, delays are those of the queue that a reduction left.
 constexpr Duration kDrainTime = 100ms;
-constexpr double kMinBurstShare = 0.3;
 /// A link that carries this share of the rate keeps up; its queue is the remainder of a pause.
 constexpr double kMaxSaturatedShare = 0.92;
 /// A throughput below these shares of the capacity, or at first of the rate, may be that of a pause
@@ -43,6 +44,10 @@ constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kFirstProbeInterval = 4s;
 constexpr Duration kMaxProbeInterval = 64s;
 constexpr int kProbeIntervalFactor = 8;
+/// Jitter looks like a queue at any rate, so its results agree although they are wrong. It also
+/// delays jobs more than probes do. So for kJitterLifetime after it, probes have this interval.
+constexpr Duration kJitterProbeInterval = 300ms;
+constexpr Duration kJitterLifetime = 4s;
 
 constexpr double kPieceSeconds = 0.001;
 constexpr size_t kMinPieceSize = 16 * kKiB;  // One TLS record.
@@ -105,16 +110,13 @@ void LinkController::record_background(size_t size, TimePoint now) {
 
 void LinkController::record_foreground(size_t size, TimePoint now) {
   record_background(size, now);
-  interval_foreground_bytes_ += size;
+  delayed_bytes_ += size;
   Duration debt = foreground_debt_;
   TimePoint next_time = next_start_time_;
   if (next_time < now && next_start_time_.compare_exchange_strong(next_time, now)) {
     debt = std::max(debt - (now - next_time), {});
   }
   foreground_debt_ = std::min(debt + get_transfer_time(size), kMaxForegroundDebt);
-  if (get_transfer_time(interval_foreground_bytes_) > kInterval * kMinBurstShare) {
-    foreground_burst_time_ = now;
-  }
 }
 
 void LinkController::finish_interval(TimePoint now) {
@@ -124,32 +126,33 @@ void LinkController::finish_interval(TimePoint now) {
     return;
   const double seconds = get_seconds(now - start_time);
   const double throughput = static_cast<double>(interval_bytes_.exchange(0)) / seconds;
-  interval_foreground_bytes_ = 0;
   const double rate = get_rate();
   if (now < probe_time_.load() || throughput < kMinBusyShare * rate) return;
-  // Beside a burst no capacity can be measured, so growth needs proof that there is no queue.
-  if (foreground_burst_time_.load() >= start_time &&
-      (last_prompt_time_.load() < start_time || last_delay_time_.load() + kDrainTime > now)) {
-    return;
-  }
-  const Duration doubling_time = capacity_ == 0 ? kInitialDoublingTime : kDoublingTime;
+  // Only pieces can show that the rate is too high, so jobs alone must not raise it.
+  if (std::max<TimePoint>(last_prompt_time_, last_delay_time_) < start_time) return;
+  const Duration usual_time = capacity_ == 0 ? kInitialDoublingTime : kDoublingTime;
+  const Duration doubling_time = rate < recovery_rate_ ? kRecoveryDoublingTime : usual_time;
   rate_ = rate * std::exp2(get_seconds(kInterval) / get_seconds(doubling_time));
 }
 
 void LinkController::record_prompt_piece(TimePoint now) {
   last_prompt_time_ = now;
   delayed_count_ = 0;
+  if (!has_long_delay_ || !has_long_delay_.exchange(false)) return;
+  jitter_end_time_ = now + kJitterLifetime;
+  probe_time_ = std::min(probe_time_.load(), reduction_time_.load() + kJitterProbeInterval);
+}
+
+void LinkController::record_long_delay(TimePoint now) {
+  if (get_rate() <= kMinCapacityShare * capacity_ && now >= reduction_time_.load() + kDrainTime) {
+    has_long_delay_ = true;
+  }
 }
 
 void LinkController::record_delayed_piece(size_t size, uint64_t peer, TimePoint now) {
   longest_gap_ = std::max(longest_gap_.load(), now - last_delay_time_.exchange(now));
-  if (now < std::max<TimePoint>(reduction_time_, foreground_burst_time_) + kDrainTime) {
+  if (now < reduction_time_.load() + kDrainTime) {
     delayed_count_ = 0;
-    const double capacity = capacity_;
-    if (capacity != 0 && get_rate() > kMinCapacityShare * capacity) {
-      capacity_ = std::max(capacity, get_rate());
-      finish_probe(now);
-    }
   } else if (++delayed_count_ == 1) {
     first_delay_time_ = now;
     first_delayed_peer_ = peer;
@@ -182,21 +185,22 @@ void LinkController::handle_standing_queue(double throughput, TimePoint now) {
   }
   slow_queue_count_ = 0;
   const bool agrees = !is_slow && throughput * kMinCapacityShare < capacity;
+  const bool has_jitter = now < jitter_end_time_.load();
   if (capacity == 0 && !is_slow) {
     probe_interval_ = kFirstProbeInterval;
   } else {
     probe_interval_ =
-        agrees ? std::min(probe_interval_.load() * kProbeIntervalFactor, kMaxProbeInterval)
-               : kMinProbeInterval;
+        agrees && !has_jitter
+            ? std::min(probe_interval_.load() * kProbeIntervalFactor, kMaxProbeInterval)
+            : kMinProbeInterval;
   }
+  recovery_rate_ =
+      is_slow && has_jitter ? std::max(recovery_rate_.load(), kUtilization * capacity) : 0;
   capacity_ = throughput;
-  finish_probe(now);
-}
-
-void LinkController::finish_probe(TimePoint now) {
+  has_long_delay_ = false;
   rate_ = std::max(kUtilization * capacity_, kMinRate);
   reduction_time_ = now;
-  probe_time_ = now + probe_interval_.load();
+  probe_time_ = now + (has_jitter ? kJitterProbeInterval : probe_interval_.load());
 }
 
 }  // namespace exnode::rpc

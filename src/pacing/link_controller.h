@@ -28,6 +28,10 @@ class LinkController {
   void record_prompt_piece(TimePoint now);
   /// Records that `size` bytes to or from the host `peer` have just arrived through a queue.
   void record_delayed_piece(size_t size, uint64_t peer, TimePoint now);
+  /// Records that a packet to this host was delayed for longer than a probe's queue would. If that
+  /// happens at a reduced rate and ends by itself, the link has jitter, such as from stolen CPU
+  /// time.
+  void record_long_delay(TimePoint now);
 
   /// Raises the rate whether or not it is the limit. Call it for each piece while jobs' packets
   /// meet no queue.
@@ -46,7 +50,6 @@ class LinkController {
   void finish_interval(TimePoint now);
   /// `throughput` is that of the time in which the queue has stood.
   void handle_standing_queue(double throughput, TimePoint now);
-  void finish_probe(TimePoint now);
 
   std::atomic<double> rate_;
   std::atomic<bool> is_unlimited_;
@@ -56,17 +59,18 @@ class LinkController {
 
   std::atomic<TimePoint> interval_start_time_;
   std::atomic<uint64_t> interval_bytes_;
-  std::atomic<uint64_t> interval_foreground_bytes_;
-  std::atomic<TimePoint> foreground_burst_time_;
 
   std::atomic<TimePoint> last_prompt_time_;
   std::atomic<TimePoint> last_delay_time_;
+
+  std::atomic<bool> has_long_delay_;  // Since the last prompt piece or reduction.
+  std::atomic<TimePoint> jitter_end_time_;
 
   // The current run of delayed pieces.
   std::atomic<uint32_t> delayed_count_;
   std::atomic<TimePoint> first_delay_time_;
   std::atomic<uint64_t> first_delayed_peer_;
-  std::atomic<uint64_t> delayed_bytes_;
+  std::atomic<uint64_t> delayed_bytes_;  // With the jobs' bytes.
   std::atomic<Duration> longest_gap_;
 
   // Recent standing queues that drained slower than expected.
@@ -74,7 +78,8 @@ class LinkController {
   std::atomic<TimePoint> slow_queue_time_;
   std::atomic<double> slow_queue_throughput_;  // The highest.
 
-  std::atomic<double> capacity_;  // 0 until it is measured.
+  std::atomic<double> capacity_;       // 0 until it is measured.
+  std::atomic<double> recovery_rate_;  // Up to which the rate grows fast.
   std::atomic<TimePoint> reduction_time_;
   std::atomic<Duration> probe_interval_;
   std::atomic<TimePoint> probe_time_;  // From which the rate grows again.

@@ -222,9 +222,7 @@ void Connection::record_shared_queue() {
 
 void Connection::record_job_traffic(LinkController Link::* direction, size_t size) {
   if (job_link_ == nullptr) return;
-  const TimePoint now = Clock::now();
-  job_link_->foreground_end_time = now + Link::kContentionTimeout;
-  (job_link_->*direction).record_foreground(size, now);
+  job_link_->record_job_bytes(direction, size, has_foreground_activity(), Clock::now());
 }
 
 TimePoint Connection::get_progress_time() {

@@ -16,7 +16,7 @@ namespace exnode::rpc {
 namespace {
 
 /// Part of the file's name, so that programs with different layouts of Link share nothing.
-constexpr int kLayoutVersion = 3;
+constexpr int kLayoutVersion = 4;
 /// Pacing removes the queue that called for it, so only its end can show that it is still needed.
 /// That delays jobs for about 0.1 s. The first period is short, as its cause may have been another.
 constexpr Duration kFirstPacingDuration = 60s;
@@ -26,6 +26,7 @@ constexpr Duration kMaxQueueDuration = 1s;
 /// Less traffic in a period builds no queue on any link, so its probes prove nothing.
 constexpr double kMinTestedRate = 2e6;
 constexpr Duration kTrafficPeriod = 1s;
+constexpr size_t kMaxProbeSize = kKiB;
 
 Result<Link*> map_shared_link(const std::string& address) {
   struct stat status{};
@@ -56,6 +57,12 @@ void Link::record_shared_queue(TimePoint now) {
   const bool is_repeated =
       shared_queue_time.exchange(now) != TimePoint() && interval < 2 * kPacingDuration;
   shared_queue_end_time = now + (is_repeated ? kPacingDuration : kFirstPacingDuration);
+}
+
+void Link::record_job_bytes(LinkController Link::* direction, size_t size, bool has_requests,
+                            TimePoint now) {
+  if (has_requests || size > kMaxProbeSize) foreground_end_time = now + kContentionTimeout;
+  (this->*direction).record_foreground(size, now);
 }
 
 void Link::adapt_to_probes(size_t piece_size, TimePoint now) {

@@ -29,6 +29,10 @@ struct Link {
     return (has_foreground(now) || now < peer_foreground_end_time.load()) &&
            (is_queue_suspected(now) || !outgoing.is_unlimited());
   }
+  /// Counts `size` bytes of a mount. Unless `has_requests`, the depot has lately served no job, and
+  /// a few bytes are only the mount's probes, which do not make the link contended.
+  void record_job_bytes(LinkController Link::* direction, size_t size, bool has_requests,
+                        TimePoint now);
   /// Call for each large piece that is sent or received.
   void adapt_to_probes(size_t piece_size, TimePoint now);
 

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxUnpacedSize = 2 * kKiB;
 constexpr size_t kUncontendedPieceSize = kMiB;
 constexpr Duration kMinQueueDelay = 1500us;
+/// Exceeds the queue that a probe of the capacity builds.
+constexpr Duration kMinLongDelay = 20ms;
 /// Credits of many streams can arrive at once, so each gets only this share of a round trip's
 /// bytes.
 constexpr double kWindowShare = 0.25;
@@ -139,6 +141,11 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
   base_delay_ = base_delay_ ? *base_delay_ + static_cast<uint32_t>(drift) : delay;
   const Duration queue_delay = get_signed_duration(delay - *base_delay_);
   if (queue_delay < 0s) base_delay_ = delay;
+  // Headers do not report how long the outgoing pieces were delayed, so it counts for those too.
+  if (queue_delay > kMinLongDelay) {
+    link_.incoming.record_long_delay(now);
+    link_.outgoing.record_long_delay(now);
+  }
 
   const bool is_contended = link_.is_contended(now);
   if ((header.flags & PieceHeader::kSawPromptPiece) != 0) link_.outgoing.record_prompt_piece(now);
