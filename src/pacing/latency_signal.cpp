@@ -1,74 +1,91 @@
 #include "pacing/latency_signal.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
-#include <utility>
 
 namespace exnode::meta {
 namespace {
 
-/// The part of a job's operation that passes in the kernel and the mount.
-constexpr Duration kUnmeasuredLatency = 200us;
-constexpr int kMinBlockIntervalCount = 10;
-constexpr double kMinBlockSampleCount = 100;
-constexpr size_t kMinBlockCount = 3;
-constexpr size_t kMaxBlockCount = 15;
-constexpr double kMaxQuartileRatio = 1.5;
-constexpr int kUnknownTailFactor = 2;
-constexpr double kMinMedianSampleCount = 10;
-
-/// A slower device has a longer tail too: an idle disk's p99 is 2 to 3 times its median.
-Duration estimate_p99(Duration median, const LatencySignal::Baseline& other_tier) {
-  return std::max(median + kUnknownTailFactor * (other_tier.p99 - other_tier.median),
-                  kUnknownTailFactor * median);
-}
+constexpr size_t kMaxPairCount = 16;
+constexpr int kMaxVarianceCount = 24;
+/// A histogram resolves no more than this.
+constexpr double kMinVariance = 0.02 * 0.02;
+/// The variance of a difference of windows, over that of one window.
+constexpr double kPairVarianceFactor = 1.5;
+/// A larger difference between windows is a change of the jobs' latency.
+constexpr double kMaxNoiseZScore = 3.5;
 
 }  // namespace
 
-LatencySignal::Counts LatencySignal::count_samples(
-    double slowdown, const std::optional<Baseline>& other_tier) const {
-  if (!baseline_ && (!other_tier || loaded_.get_count() < kMinMedianSampleCount)) return {};
-  const Duration p99 =
-      baseline_ ? baseline_->p99 : estimate_p99(loaded_.get_quantile(0.5), *other_tier);
-  const auto allowed_delay = duration_cast<Duration>((p99 + kUnmeasuredLatency) * slowdown);
-  return {current_.get_count(), current_.count_slower(p99 + allowed_delay)};
+void LatencySignal::add_window(double value, bool is_loaded, int index) {
+  if (previous_value_ && index > 0) {
+    variance_count_ = std::min(variance_count_ + 1, kMaxVarianceCount);
+    variance_ += (std::pow(value - *previous_value_, 2) / 2 - variance_) / variance_count_;
+    variance_ = std::max(variance_, kMinVariance);
+  }
+  previous_value_ = value;
+  if (!is_loaded) {
+    skip_window(is_loaded);
+    previous_value_ = last_reference_ = value;
+    const double mean = mean_reference_.value_or(value);
+    mean_reference_ = std::abs(value - mean) > get_max_noise() ? value : (mean + value) / 2;
+    return;
+  }
+  mean_loaded_ = (mean_loaded_.value_or(value) + value) / 2;
+  loaded_count_ = std::min(loaded_count_, kPairWindowCount) + 1;
+  if (!last_reference_ || loaded_count_ > kPairWindowCount) return;
+  if (loaded_count_ == 1) pairs_.push_back(0);
+  pairs_.back() += (value - *last_reference_ - pairs_.back()) / loaded_count_;
+  if (pairs_.size() > kMaxPairCount) pairs_.pop_front();
 }
 
-void LatencySignal::finish_interval(bool is_baseline) {
-  if (current_.get_count() == 0) return;
-  if (!baseline_) loaded_.add_histogram(current_);
-  if (is_baseline) {
-    open_block_.add_histogram(current_);
-    if (++open_interval_count_ >= kMinBlockIntervalCount &&
-        open_block_.get_count() >= kMinBlockSampleCount) {
-      finish_block();
-    }
-  }
-  current_ = {};
+void LatencySignal::skip_window(bool is_loaded) {
+  previous_value_ = last_reference_ = mean_loaded_ = std::nullopt;
+  if (!is_loaded) loaded_count_ = 0;
 }
 
-void LatencySignal::finish_block() {
-  open_interval_count_ = 0;
-  blocks_.push_back(std::exchange(open_block_, {}));
-  if (blocks_.size() > kMaxBlockCount) blocks_.pop_front();
-  if (blocks_.size() < kMinBlockCount) return;
-  // Blocks from before a drop in the jobs' load would allow migration too much.
-  Duration recent_quartile{};
-  for (const LatencyHistogram& block :
-       blocks_ | std::views::drop(blocks_.size() - kMinBlockCount)) {
-    recent_quartile = std::max(recent_quartile, block.get_quantile(0.75));
+void LatencySignal::clear_pairs() {
+  pairs_.clear();
+  mean_loaded_.reset();
+  loaded_count_ = 0;
+}
+
+double LatencySignal::get_max_noise() const { return kMaxNoiseZScore * std::sqrt(variance_); }
+
+bool LatencySignal::needs_reference() const {
+  return mean_loaded_ && (!mean_reference_ || *mean_loaded_ < *mean_reference_ - get_max_noise());
+}
+
+std::optional<LatencySignal::Estimate> LatencySignal::estimate_recent_slowdown() const {
+  if (!mean_loaded_ || !mean_reference_) return std::nullopt;
+  return Estimate{*mean_loaded_ - *mean_reference_, std::sqrt(variance_)};
+}
+
+std::optional<LatencySignal::Estimate> LatencySignal::estimate_paired_slowdown(
+    double threshold) const {
+  std::optional<Estimate> best;
+  double count = 0;
+  double sum = 0;
+  double square_sum = 0;
+  for (const double pair : pairs_ | std::views::reverse) {
+    sum += pair;
+    square_sum += pair * pair;
+    if (++count < 2) continue;
+    // With the pairs' own variance, a single outlier has a z-score of at most 1.
+    const double variance =
+        std::max(kPairVarianceFactor * variance_, (square_sum - sum * sum / count) / (count - 1));
+    const Estimate estimate{sum / count, std::sqrt(variance / count)};
+    if (!best || estimate.get_z_score(threshold) > best->get_z_score(threshold)) best = estimate;
   }
-  std::erase_if(blocks_, [&](const LatencyHistogram& block) {
-    return block.get_quantile(0.75) > kMaxQuartileRatio * recent_quartile;
-  });
-  // Without the slowest block, so that one stall does not raise the baseline.
-  const auto slowest = std::ranges::max_element(
-      blocks_, {}, [](const LatencyHistogram& block) { return block.get_quantile(0.95); });
-  LatencyHistogram sum;
-  for (const LatencyHistogram& block : blocks_) {
-    if (&block != &*slowest) sum.add_histogram(block);
+  return best;
+}
+
+std::optional<double> LatencySignal::get_last_pair() const {
+  if (!last_reference_ || loaded_count_ == 0 || loaded_count_ > kPairWindowCount) {
+    return std::nullopt;
   }
-  baseline_ = {sum.get_quantile(0.5), sum.get_quantile(0.99)};
+  return pairs_.back();
 }
 
 }  // namespace exnode::meta

@@ -3,41 +3,53 @@
 #include <deque>
 #include <optional>
 
-#include "common/latency_histogram.h"
-
 namespace exnode::meta {
 
-/// The latency of one kind of jobs' requests to one tier, compared with its baseline: the latency
-/// while there was next to no migration.
+/// One percentile of one kind of jobs' requests to one tier, in consecutive windows. A window is
+/// *loaded* if migration ran, and otherwise a *reference*. A *pair* compares the first loaded
+/// windows after a reference with it, so that slower drift cancels. Values are logarithms of
+/// latencies, and a *slowdown* is the difference of two.
 class LatencySignal {
  public:
-  struct Baseline {
-    Duration median;
-    Duration p99;
-  };
-  struct Counts {
-    double total = 0;
-    double slow = 0;
+  /// The loaded windows of a complete pair.
+  static constexpr int kPairWindowCount = 2;
+
+  struct Estimate {
+    double slowdown = 0;
+    double standard_error = 0;
+
+    /// Returns by how many standard errors the slowdown exceeds `threshold`.
+    double get_z_score(double threshold) const { return (slowdown - threshold) / standard_error; }
   };
 
-  void add_samples(size_t bucket_index, double count) { current_.add_samples(bucket_index, count); }
+  /// `index` counts the windows since the migration's rate was last switched.
+  void add_window(double value, bool is_loaded, int index);
+  /// Records a window with too few samples.
+  void skip_window(bool is_loaded);
+  /// Forgets the pairs after a change of the rate. The next windows pair with the last reference.
+  void clear_pairs();
 
-  const std::optional<Baseline>& get_baseline() const { return baseline_; }
-  /// Counts this interval's samples, and those that exceed the baseline's p99 by `slowdown`. A
-  /// migration's destination may have no baseline; its tail is then taken to be twice that of
-  /// `other_tier`.
-  Counts count_samples(double slowdown, const std::optional<Baseline>& other_tier) const;
-  void finish_interval(bool is_baseline);
+  /// Returns whether loaded windows have no reference, or are far faster than it.
+  bool needs_reference() const;
+  /// Compares the last windows with references of any age, so it may be drift.
+  std::optional<Estimate> estimate_recent_slowdown() const;
+  /// Returns the mean of the last two or more pairs that exceeds `threshold` most clearly.
+  std::optional<Estimate> estimate_paired_slowdown(double threshold) const;
+  /// Returns the slowdown of the pair to which the last window belongs, if any.
+  std::optional<double> get_last_pair() const;
 
  private:
-  void finish_block();
+  double get_max_noise() const;
 
-  LatencyHistogram current_;
-  LatencyHistogram loaded_;  // Of all intervals before the first baseline.
-  LatencyHistogram open_block_;
-  int open_interval_count_ = 0;
-  std::deque<LatencyHistogram> blocks_;
-  std::optional<Baseline> baseline_;
+  std::optional<double> previous_value_;
+  std::optional<double> last_reference_;
+  std::optional<double> mean_reference_;
+  std::optional<double> mean_loaded_;
+  int loaded_count_ = 0;  // Since the last reference or clear_pairs.
+  std::deque<double> pairs_;
+  /// Of one window, from the differences of consecutive ones at one rate.
+  double variance_ = 0.02;
+  int variance_count_ = 1;
 };
 
 }  // namespace exnode::meta

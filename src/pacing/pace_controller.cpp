@@ -2,164 +2,240 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace exnode::meta {
 namespace {
 
 constexpr int kIntervalsPerSecond = 1s / PaceController::kInterval;
-constexpr size_t kMaxTierCount = 32;
+constexpr int kWindowIntervalCount = kIntervalsPerSecond;
+constexpr size_t kMaxClassCount = 128;
 /// 20 requests a second.
 constexpr double kMinMeanSampleCount = 4;
-
-/// Except for a read, a request is only a part of an operation, and may use more of its allowance.
-/// At 2, synced writes reached 1.56 times their idle p99 (journal/seeks-before-reads.md).
-constexpr double kPartialRequestFactor = 1.3;
-/// The share of slow requests at which the rate converges; below 1%, for the error of the baseline.
-constexpr double kSlowShare = 0.008;
-/// More samples in an interval count as this many, which keeps the steps small in a large cluster.
 constexpr double kMaxSampleCount = 200;
-/// One stall delays many requests, so an interval alone cannot reach kSlowExcessCount.
-constexpr double kMaxIntervalExcessCount = 3;
-constexpr double kUncertainExcessCount = 3;
-constexpr double kSlowExcessCount = 7;
-/// An interval with this many slow samples is a burst, and two in a row are an overload.
-constexpr double kBurstShare = 0.1;
-constexpr double kMinBurstCount = 4;
+constexpr double kMinWindowSampleCount = 5;
+/// The part of a job's operation that passes in the kernel and the mount.
+constexpr Duration kUnmeasuredLatency = 200us;
+constexpr double kMaxReferenceRate = 1.5 * PaceController::kProbeRate;
+/// Shorter gaps in the migration do not end a loaded window.
+constexpr int kMinUnusedIntervalCount = 3;
 
-constexpr double kMinLimitFactor = 0.65;
-constexpr double kMaxLimitFactor = 0.85;
-constexpr double kOverloadDecrease = 0.5;
-/// Of each interval: the rate doubles in 0.5 s.
-constexpr double kRateIncrease = 1.32;
-/// A rate far above the used one is untested.
+/// The part of the allowed slowdown that the limit aims at. The rest is for the error of
+/// measurement.
+constexpr double kTargetShare = 0.75;
+/// The same for a percentile that a lower rate did not help.
+constexpr double kToleratedShare = 2;
+constexpr int kToleranceWindowCount = 300;
+
+// A recent slowdown must exceed its threshold by this many standard errors for a probe.
+constexpr double kProbeZScore = 1.25;
+constexpr double kUrgentProbeZScore = 5;
+// A slowdown above the threshold must exceed zero by this many to lower the limit, or to hold it.
+constexpr double kDecreaseZScore = 3;
+constexpr double kRecentHoldZScore = 2;
+constexpr double kPairedHoldZScore = 1;
+/// For a decrease, it must also exceed the threshold by this many.
+constexpr double kExcessZScore = 1.5;
+
+constexpr double kMinDecreaseFactor = 0.3;
+constexpr double kMaxDecreaseFactor = 0.75;
+/// The nth increase since a decrease is n times this, so that the limit stays near a rate that was
+/// almost right, and soon leaves one that is outdated.
+constexpr double kIncreaseStep = 0.003;
+constexpr int kMaxIncreaseCount = 15;
+/// A limit far above the used rate is untested, and does not grow.
 constexpr double kMaxHeadroom = 2;
-/// The limit grows by this much a second for each second since it fell, so that it stays near a
-/// rate that was almost right, and soon leaves one that is outdated.
-constexpr double kLimitAcceleration = 0.02;
-constexpr double kMinEvidenceWeight = 0.1;
 
-/// The rate is kMinRate for a moment after each such period, to keep the baselines current.
-constexpr int kProbePeriodIntervalCount = 120 * kIntervalsPerSecond;
-constexpr int kProbeIntervalCount = 5 * kIntervalsPerSecond;
-constexpr double kMaxBaselineRate = 1.5 * PaceController::kMinRate;
+// Probes take between these shares of the time, except for kMaxProbeDebt of them.
+constexpr double kMinProbeShare = 0.04;
+constexpr double kMaxProbeShare = 0.1;
+constexpr double kMaxProbeDebt = 2;
+
+int get_delay_interval_count(const PaceController::Conditions& conditions) {
+  return static_cast<int>(std::lround(conditions.feedback_delay * 1.0 / PaceController::kInterval));
+}
+
+/// Returns the duration of a probe over that of a window.
+double get_probe_length(const PaceController::Conditions& conditions) {
+  return 1 + static_cast<double>(get_delay_interval_count(conditions)) / kWindowIntervalCount;
+}
+
+auto list_percentiles(auto& classes) {
+  return classes | std::views::values |
+         std::views::transform([](auto& entry) -> auto& { return entry.percentiles; }) |
+         std::views::join;
+}
 
 }  // namespace
 
 void PaceController::add_samples(const pb::LatencySamples& samples) {
   if (!pb::LatencySamples::Kind_IsValid(samples.kind())) return;
-  auto& signals = kinds_[samples.kind()].signals;
-  if (signals.size() >= kMaxTierCount && !signals.contains(samples.tier())) return;
-  LatencySignal& signal = signals[samples.tier()];
+  const std::pair<int, std::string> key(samples.kind(), samples.tier());
+  if (classes_.size() >= kMaxClassCount && !classes_.contains(key)) return;
+  LatencyHistogram& window = classes_[key].window;
   for (const auto& [index, count] : samples.counts()) {
-    signal.add_samples(index, count);
-    reported_count_ += count;
+    if (interval_count_ >= 0) window.add_samples(index, count);
+    interval_sample_count_ += count;
   }
   idle_interval_count_ = 0;
 }
 
-LatencySignal::Counts PaceController::Kind::finish_interval(double slowdown, bool is_baseline) {
-  std::optional<LatencySignal::Baseline> slowest;
-  for (const auto& [tier, signal] : signals) {
-    const auto& baseline = signal.get_baseline();
-    if (baseline && (!slowest || baseline->p99 > slowest->p99)) slowest = baseline;
-  }
-  LatencySignal::Counts sum;
-  for (auto& [tier, signal] : signals) {
-    const LatencySignal::Counts counts = signal.count_samples(slowdown, slowest);
-    sum.total += counts.total;
-    sum.slow += counts.slow;
-    signal.finish_interval(is_baseline);
-  }
-  return sum;
-}
-
-PaceController::Verdict PaceController::Kind::judge_counts(LatencySignal::Counts counts) {
-  if (counts.total == 0) {
-    burst_interval_count = 0;
-    return Verdict::kFast;
-  }
-  const double weight = std::min(1.0, kMaxSampleCount / counts.total);
-  const double excess = weight * (counts.slow - kSlowShare * counts.total);
-  excess_count = std::max(0.0, excess_count + std::min(excess, kMaxIntervalExcessCount));
-  tolerated_count = excess_count == 0 ? 0 : tolerated_count + weight * kSlowShare * counts.total;
-  const bool is_burst = counts.slow >= std::max(kMinBurstCount, kBurstShare * counts.total);
-  burst_interval_count = is_burst ? burst_interval_count + 1 : 0;
-  if (burst_interval_count > 1) return Verdict::kOverloaded;
-  if (excess_count > kSlowExcessCount) return Verdict::kSlow;
-  return is_burst || excess_count > kUncertainExcessCount ? Verdict::kUncertain : Verdict::kFast;
-}
-
-void PaceController::finish_interval(double used_rate, double slowdown) {
-  used_rate_ += (used_rate - used_rate_) / 3;
-  const bool is_baseline = used_rate_ < kMaxBaselineRate;
-  Verdict verdict = Verdict::kFast;
-  double sample_count = 0;
-  for (Kind& kind : kinds_) {
-    const bool is_read = &kind == &kinds_[pb::LatencySamples::KIND_READ];
-    const LatencySignal::Counts counts =
-        kind.finish_interval(slowdown * (is_read ? 1 : kPartialRequestFactor), is_baseline);
-    verdict = std::max(verdict, kind.judge_counts(counts));
-    sample_count += counts.total;
-  }
-  mean_sample_count_ += (std::min(sample_count, kMaxSampleCount) - mean_sample_count_) / 4;
+void PaceController::finish_interval(const Conditions& conditions) {
+  conditions_ = conditions;
+  const double sample_count = std::min(std::exchange(interval_sample_count_, 0), kMaxSampleCount);
+  mean_sample_count_ += (sample_count - mean_sample_count_) / 4;
   if (has_foreground()) ++idle_interval_count_;
 
-  if (is_baseline) {
-    loaded_interval_count_ =
-        std::max(0, loaded_interval_count_ - kProbePeriodIntervalCount / kProbeIntervalCount);
-  } else if (++loaded_interval_count_ >= kProbePeriodIntervalCount) {
-    loaded_interval_count_ = 0;
-    if (std::exchange(reported_count_, 0) >= kMinMeanSampleCount * kProbePeriodIntervalCount &&
-        has_foreground()) {
-      // A first baseline, as after a change of leader, takes longer than an update.
-      probe_interval_count_ =
-          kProbeIntervalCount * (mean_sample_count_ < kMinMeanSampleCount ? 2 : 1);
-    }
+  if (!is_probing_) {
+    unused_interval_count_ = conditions.used_rate < kMaxReferenceRate
+                                 ? std::min(unused_interval_count_, kMinUnusedIntervalCount) + 1
+                                 : 0;
+    const bool is_loaded = unused_interval_count_ < kMinUnusedIntervalCount;
+    if (std::exchange(is_loaded_, is_loaded) != is_loaded) return restart_windows();
   }
-  adapt_rate(verdict, sample_count);
+  if (++interval_count_ > 0) used_rate_sum_ += conditions.used_rate;
+  if (interval_count_ == kWindowIntervalCount) finish_window();
 }
 
-double PaceController::take_decrease() {
-  const Kind& worst = *std::ranges::max_element(kinds_, {}, &Kind::excess_count);
-  // The root, because the samples that set off a decrease overstate the share of slow ones.
-  const double factor =
-      std::sqrt(worst.tolerated_count / (worst.tolerated_count + worst.excess_count));
-  for (Kind& kind : kinds_) kind.excess_count = kind.tolerated_count = 0;
-  return std::clamp(factor, kMinLimitFactor, kMaxLimitFactor);
+void PaceController::restart_windows() {
+  for (RequestClass& request_class : classes_ | std::views::values) request_class.window = {};
+  interval_count_ = -get_delay_interval_count(conditions_);
+  window_index_ = 0;
+  used_rate_sum_ = 0;
 }
 
-void PaceController::adapt_rate(Verdict verdict, double sample_count) {
-  const bool was_overloaded = std::exchange(is_overloaded_, verdict == Verdict::kOverloaded);
-  if (verdict >= Verdict::kSlow) {
-    const double decrease = take_decrease();
-    const double tested_rate = std::min(rate_, used_rate_);
-    if (!was_overloaded) {
-      limit_before_overload_ = limit_;
-      // Slow requests at a far lower rate have another cause.
-      if (tested_rate > (limit_ == kUnlimited ? kMaxBaselineRate : limit_ / kMaxHeadroom / 2)) {
-        limit_ = std::max(decrease * tested_rate, kMinLimit);
-        calm_seconds_ = 0;
+void PaceController::finish_window() {
+  for (RequestClass& request_class : classes_ | std::views::values) {
+    const LatencyHistogram window = std::exchange(request_class.window, {});
+    for (size_t index = 0; index < kQuantiles.size(); ++index) {
+      LatencySignal& signal = request_class.percentiles[index].signal;
+      if (window.get_count() < kMinWindowSampleCount) {
+        signal.skip_window(is_loaded_);
+      } else {
+        const Duration latency = window.get_quantile(kQuantiles[index]) + kUnmeasuredLatency;
+        signal.add_window(std::log(get_seconds(latency)), is_loaded_, window_index_);
       }
-    } else if (rate_ <= kMinRate) {
-      limit_ = limit_before_overload_;  // The jobs have overloaded the cluster themselves.
     }
-    if (is_overloaded_) rate_ = tested_rate * kOverloadDecrease;
-  } else {
-    rate_ = std::min(rate_ * kRateIncrease, std::max(kMinLimit, kMaxHeadroom * used_rate_));
   }
-  // Fast requests while nothing migrates say nothing about the limit.
-  if (verdict == Verdict::kFast && limit_ != kUnlimited && used_rate_ >= kMaxBaselineRate) {
-    const double weight = std::clamp(sample_count / kMaxSampleCount, kMinEvidenceWeight, 1.0);
-    const double seconds = weight * get_seconds(kInterval);
-    calm_seconds_ += seconds;
-    limit_ *= std::exp(kLimitAcceleration * calm_seconds_ * seconds);
-    if (limit_ > 2 * kMaxHeadroom * used_rate_ && calm_seconds_ > 10) limit_ = kUnlimited;
+  const double used_rate = std::exchange(used_rate_sum_, 0) / std::exchange(interval_count_, 0);
+  window_index_ = std::min(window_index_, LatencySignal::kPairWindowCount) + 1;
+  ++window_count_;
+  if (!is_probing_) {
+    probe_debt_ = std::max(0.0, probe_debt_ - kMaxProbeShare / get_probe_length(conditions_));
   }
-  rate_ = std::clamp(rate_, kMinRate, limit_);
-  if (probe_interval_count_ > 0) {
-    --probe_interval_count_;
-    rate_ = kMinRate;
+  if (!is_loaded_) {
+    unprobed_window_count_ = 0;
+    decrease_.reset();
+    if (std::exchange(is_probing_, false)) {
+      is_loaded_ = true;
+      unused_interval_count_ = -get_delay_interval_count(conditions_);
+      restart_windows();
+    }
+  } else if (decrease_ && window_index_ >= LatencySignal::kPairWindowCount) {
+    review_decrease(used_rate);
+  } else if (get_rate() && !decrease_limit(used_rate)) {
+    if (!decrease_) increase_limit(used_rate);
+    schedule_probe();
   }
+}
+
+double PaceController::get_threshold(const Percentile& percentile) const {
+  return std::log1p(conditions_.slowdown *
+                    (window_count_ < percentile.tolerance_end ? kToleratedShare : kTargetShare));
+}
+
+bool PaceController::decrease_limit(double used_rate) {
+  Percentile* cause = nullptr;
+  LatencySignal::Estimate slowdown;
+  double max_z_score = kDecreaseZScore;
+  for (Percentile& percentile : list_percentiles(classes_)) {
+    const double threshold = get_threshold(percentile);
+    const auto estimate = percentile.signal.estimate_paired_slowdown(threshold);
+    if (!estimate || estimate->get_z_score(threshold) < kExcessZScore ||
+        estimate->get_z_score(0) <= max_z_score ||
+        percentile.signal.get_last_pair().value_or(0) <= threshold)
+      continue;
+    cause = &percentile;
+    slowdown = *estimate;
+    max_z_score = estimate->get_z_score(0);
+  }
+  if (cause == nullptr || limit_ == kMinLimit) return false;
+  // A slowdown that is clearly beyond the tolerance keeps the decrease even without an effect,
+  // because a delay can stay above the p99 while it becomes rarer.
+  decrease_.reset();
+  if (slowdown.get_z_score(std::log1p(conditions_.slowdown * kToleratedShare)) < 1) {
+    decrease_ = {cause, used_rate, limit_};
+  }
+  const double factor = std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown);
+  set_limit(std::min(limit_, used_rate) *
+            std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor));
+  increase_count_ = 0;
+  probe_debt_ = std::max(0.0, probe_debt_ - 1);
+  return true;
+}
+
+void PaceController::review_decrease(double used_rate) {
+  const std::optional<Decrease> decrease = std::exchange(decrease_, std::nullopt);
+  if (!decrease || used_rate > std::sqrt(kMaxDecreaseFactor) * decrease->used_rate) return;
+  // It has helped if the added latency has fallen by half as much as the rate.
+  const double required_factor = (1 + used_rate / decrease->used_rate) / 2;
+  const auto is_unimproved = [&](const Percentile& percentile) {
+    const double pair = percentile.signal.get_last_pair().value_or(0);
+    return pair > get_threshold(percentile) &&
+           std::expm1(pair) >= required_factor * std::expm1(percentile.pair_before_decrease);
+  };
+  if (!is_unimproved(*decrease->cause)) return;
+  for (Percentile& percentile : list_percentiles(classes_)) {
+    if (is_unimproved(percentile)) percentile.tolerance_end = window_count_ + kToleranceWindowCount;
+  }
+  set_limit(decrease->limit);
+}
+
+void PaceController::increase_limit(double used_rate) {
+  if (limit_ > kMaxHeadroom * used_rate) return;
+  for (const Percentile& percentile : list_percentiles(classes_)) {
+    const double threshold = get_threshold(percentile);
+    const auto is_harmed = [&](std::optional<LatencySignal::Estimate> estimate, double z_score) {
+      return estimate && estimate->slowdown > threshold && estimate->get_z_score(0) > z_score;
+    };
+    const auto recent = percentile.signal.estimate_recent_slowdown();
+    if (!recent || recent->get_z_score(threshold) < -kRecentHoldZScore) continue;
+    if (is_harmed(recent, kRecentHoldZScore) ||
+        is_harmed(percentile.signal.estimate_paired_slowdown(threshold), kPairedHoldZScore)) {
+      return;
+    }
+  }
+  increase_count_ = std::min(increase_count_ + 1, kMaxIncreaseCount);
+  limit_ = std::min(limit_ * (1 + kIncreaseStep * increase_count_), kMaxLimit);
+}
+
+void PaceController::schedule_probe() {
+  double z_score = 0;
+  for (const Percentile& percentile : list_percentiles(classes_)) {
+    const LatencySignal& signal = percentile.signal;
+    if (const auto estimate = signal.estimate_recent_slowdown()) {
+      z_score = std::max(z_score, estimate->get_z_score(get_threshold(percentile)));
+    }
+    if (signal.needs_reference()) z_score = std::max(z_score, kProbeZScore);
+  }
+  const bool is_due = ++unprobed_window_count_ * kMinProbeShare >= get_probe_length(conditions_);
+  const bool is_suspect = z_score >= kProbeZScore && probe_debt_ + 1 <= kMaxProbeDebt &&
+                          window_index_ >= LatencySignal::kPairWindowCount;
+  const bool is_urgent = z_score >= kUrgentProbeZScore && probe_debt_ + 1 <= 2 * kMaxProbeDebt;
+  if (!is_due && !is_suspect && !is_urgent) return;
+  is_probing_ = true;
+  is_loaded_ = false;
+  ++probe_debt_;
+  restart_windows();
+}
+
+void PaceController::set_limit(double limit) {
+  limit_ = std::max(limit, kMinLimit);
+  for (Percentile& percentile : list_percentiles(classes_)) {
+    percentile.pair_before_decrease = percentile.signal.get_last_pair().value_or(0);
+    percentile.signal.clear_pairs();
+  }
+  restart_windows();
 }
 
 bool PaceController::has_foreground() const {
@@ -167,8 +243,9 @@ bool PaceController::has_foreground() const {
 }
 
 std::optional<double> PaceController::get_rate() const {
-  if (mean_sample_count_ < kMinMeanSampleCount && probe_interval_count_ == 0) return std::nullopt;
-  return rate_;
+  if (mean_sample_count_ < kMinMeanSampleCount) return std::nullopt;
+  // The samples of a window's last interval precede a change that is made at its start.
+  return is_probing_ && interval_count_ < kWindowIntervalCount - 1 ? kProbeRate : limit_;
 }
 
 }  // namespace exnode::meta

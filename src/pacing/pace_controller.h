@@ -3,62 +3,91 @@
 #include <limits>
 #include <map>
 
+#include "common/latency_histogram.h"
 #include "pacing/latency_signal.h"
 #include "proto/pace.pb.h"
 
 namespace exnode::meta {
 
 /// Chooses the rate of each migrator, such that each kind of jobs' requests keeps its p99 within a
-/// given slowdown. It pools all mounts' samples, as one server has too few to tell a percentile
-/// quickly (journal/job-latency-feedback.md). Does no I/O and reads no clock.
+/// given slowdown. It lowers the rate only after probes, which are short pauses, have shown that
+/// migration causes the slowdown (journal/paired-pace-windows.md). It pools all mounts' samples,
+/// as one server has too few to tell a percentile quickly. Does no I/O and reads no clock.
 class PaceController {
  public:
   static constexpr Duration kInterval = 200ms;
-  static constexpr double kMinRate = 4e6;  ///< Like all rates here, in bytes a second.
-  /// The initial rate, and the least outside an overload or a probe. Below it, a p99 drifts by more
-  /// than migration adds to it.
-  static constexpr double kMinLimit = 20e6;
+  static constexpr double kProbeRate = 4e6;  ///< Like all rates here, in bytes a second.
+  static constexpr double kMinLimit = 8e6;
+  /// The initial limit. Unlike no limit, it makes migrators transfer in small steps.
+  static constexpr double kMaxLimit = 10e9;
+
+  struct Conditions {
+    double used_rate = 0;  ///< Of a typical busy migrator.
+    double slowdown = 0;   ///< The allowed one, as a fraction.
+    /// From a change of the rate until mounts report only requests that followed it.
+    Duration feedback_delay{};
+  };
 
   void add_samples(const pb::LatencySamples& samples);
-  /// Call every kInterval. `used_rate` is that of the fastest migrator; `slowdown` is a fraction.
-  void finish_interval(double used_rate, double slowdown);
+  /// Call every kInterval.
+  void finish_interval(const Conditions& conditions);
 
   bool has_foreground() const;
   /// Returns nothing while there are too few requests to judge.
   std::optional<double> get_rate() const;
 
  private:
-  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+  static constexpr std::array kQuantiles{0.9, 0.99};
 
-  /// In the order of severity.
-  enum class Verdict : uint8_t { kFast, kUncertain, kSlow, kOverloaded };
-  struct Kind {
-    std::map<std::string, LatencySignal> signals;  // By tier.
-    double excess_count = 0;     ///< The cumulative sum of slow samples above the tolerated share.
-    double tolerated_count = 0;  ///< Since that sum was last zero.
-    int burst_interval_count = 0;
-
-    LatencySignal::Counts finish_interval(double slowdown, bool is_baseline);
-    Verdict judge_counts(LatencySignal::Counts counts);
+  struct Percentile {
+    LatencySignal signal;
+    /// Until this window, the percentile has a larger allowance, as a lower rate did not help it.
+    int64_t tolerance_end = 0;
+    double pair_before_decrease = 0;
+  };
+  struct RequestClass {
+    LatencyHistogram window;
+    std::array<Percentile, kQuantiles.size()> percentiles;
+  };
+  /// A decrease whose effect is not measured yet.
+  struct Decrease {
+    Percentile* cause = nullptr;
+    double used_rate = 0;
+    double limit = 0;
   };
 
-  /// Returns the factor for the limit that the slow samples call for, and forgets them.
-  double take_decrease();
-  void adapt_rate(Verdict verdict, double sample_count);
+  void restart_windows();
+  void finish_window();
+  double get_threshold(const Percentile& percentile) const;
+  /// Returns whether it has lowered the limit.
+  bool decrease_limit(double used_rate);
+  /// Restores the limit if the decrease has not helped.
+  void review_decrease(double used_rate);
+  void increase_limit(double used_rate);
+  void schedule_probe();
+  void set_limit(double limit);
 
-  std::array<Kind, pb::LatencySamples::Kind_ARRAYSIZE> kinds_;
+  std::map<std::pair<int, std::string>, RequestClass> classes_;  // By kind and tier.
+  Conditions conditions_;
   int idle_interval_count_ = std::numeric_limits<int>::max() / 2;
-  double mean_sample_count_ = 0;  // Of an interval's samples that have a baseline.
-  double reported_count_ = 0;     // Of all samples since the last probe.
-  double used_rate_ = 0;          // Smoothed.
-  double rate_ = kMinLimit;
-  /// What jobs tolerate outside bursts. `rate_` approaches it quickly.
-  double limit_ = kUnlimited;
-  double limit_before_overload_ = kUnlimited;
-  bool is_overloaded_ = false;
-  double calm_seconds_ = 0;  // Since `limit_` fell.
-  int loaded_interval_count_ = 0;
-  int probe_interval_count_ = 0;  // Remaining ones.
+  double interval_sample_count_ = 0;
+  double mean_sample_count_ = 0;  // Of an interval.
+
+  int unused_interval_count_ = std::numeric_limits<int>::max() / 2;  // Without migration.
+  bool is_loaded_ = false;
+  /// Of the open window; negative while the samples may precede the last switch of the rate.
+  int interval_count_ = 0;
+  int window_index_ = 0;  // Since that switch.
+  int64_t window_count_ = 0;
+  double used_rate_sum_ = 0;  // Of the open window.
+
+  double limit_ = kMaxLimit;
+  std::optional<Decrease> decrease_;
+  int increase_count_ = 0;  // Since the last decrease.
+
+  bool is_probing_ = false;
+  double probe_debt_ = 0;          // In probes; loaded time pays it off.
+  int unprobed_window_count_ = 0;  // Loaded ones since the last reference.
 };
 
 }  // namespace exnode::meta

@@ -53,9 +53,10 @@ class PaceService final : public LeaderService {
     const Duration timeout = 3 * get_call_interval(migrators_.size());
     absl::erase_if(migrators_,
                    [&](const auto& entry) { return now - entry.second.time > timeout; });
-    double used_rate = 0;
-    for (const auto& [name, usage] : migrators_) used_rate = std::max(used_rate, usage.rate);
-    controller_.finish_interval(used_rate, slowdown_percent_ / 100.0);
+    controller_.finish_interval({.used_rate = get_typical_rate(),
+                                 .slowdown = slowdown_percent_ / 100.0,
+                                 .feedback_delay = get_call_interval(migrators_.size()) +
+                                                   get_call_interval(mounts_.size())});
     is_urgent_ = controller_.has_foreground() && detect_urgency(now);
     get_limit_gauge().Set(get_rate());
   }
@@ -86,6 +87,17 @@ class PaceService final : public LeaderService {
     TimePoint time;
     double rate = 0;
   };
+
+  /// Returns the mean of the migrators' rates, weighted by their bytes, so idle ones do not count.
+  double get_typical_rate() const {
+    double sum = 0;
+    double square_sum = 0;
+    for (const auto& [name, usage] : migrators_) {
+      sum += usage.rate;
+      square_sum += usage.rate * usage.rate;
+    }
+    return sum == 0 ? 0 : square_sum / sum;
+  }
 
   bool detect_urgency(TimePoint now) {
     const auto cluster = context_.get_cluster();

@@ -2,166 +2,149 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
+#include "pace_simulation.h"
 
 namespace exnode::meta {
 namespace {
 
-/// Mounts whose reads take about 1 ms, and migrators that delay a share of them by 5 ms.
-struct Site {
-  struct Summary {
-    double mean_rate = 0;
-    Duration p99{};
-  };
+constexpr double kMaxRate = 100e6;
 
-  Summary run_for(Duration duration) {
-    LatencyHistogram latencies;
-    double rate_sum = 0;
-    const int64_t interval_count = duration / PaceController::kInterval;
-    for (int64_t interval = 0; interval < interval_count; ++interval) {
-      // Migrators learn of a rate one interval late.
-      const double rate =
-          std::min(std::exchange(next_rate, controller.get_rate().value_or(max_rate)), max_rate);
-      for (int mount = 0; mount < mount_count; ++mount) report_reads(rate, latencies);
-      controller.finish_interval(rate, 0.25);
-      rate_sum += rate;
-    }
-    return {rate_sum / static_cast<double>(interval_count), latencies.get_quantile(0.99)};
+/// Returns the means over several seeds of the `duration` that follows `prepare`, which gets a
+/// simulation of `model` whose migration is about to start.
+PaceSimulation::Summary simulate_migrations(
+    const PaceSimulation& model, Duration duration,
+    const std::function<void(PaceSimulation&)>& prepare = [](PaceSimulation&) {}) {
+  constexpr int kSeedCount = 8;
+  PaceSimulation::Summary mean;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    PaceSimulation simulation = model;
+    simulation.seed = seed;
+    simulation.random.seed(seed);
+    simulation.run_for(30s);
+    simulation.max_rate = kMaxRate;
+    prepare(simulation);
+    const PaceSimulation::Summary summary = simulation.run_for(duration);
+    mean.mean_rate += summary.mean_rate / kSeedCount;
+    mean.p99_ratio += summary.p99_ratio / kSeedCount;
   }
+  return mean;
+}
 
-  void report_reads(double rate, LatencyHistogram& latencies) {
-    pb::LatencySamples samples;
-    samples.set_kind(pb::LatencySamples::KIND_READ);
-    samples.set_tier(tier);
-    for (int count = 0; count < reads_per_interval; ++count) {
-      Duration latency =
-          duration_cast<Duration>(median_latency * distribution(random)) + added_latency;
-      if (std::bernoulli_distribution(std::min(1.0, rate / harmful_rate / 100))(random))
-        latency += 5ms;
-      ++(*samples.mutable_counts())[LatencyHistogram::get_bucket_index(latency)];
-      latencies.add_samples(LatencyHistogram::get_bucket_index(latency), 1);
-    }
-    controller.add_samples(samples);
-  }
+void wait_for_convergence(PaceSimulation& simulation) { simulation.run_for(15s); }
 
-  int mount_count = 4;
-  int reads_per_interval = 20;
-  std::string tier = "ssd";
-  Duration median_latency = 1ms;
-  Duration added_latency{};
-  double max_rate = 0;         ///< What the hardware allows; 0 without a job.
-  double harmful_rate = 1e12;  ///< Delays 1% of the reads.
-  double next_rate = 0;
-  PaceController controller;
-  std::mt19937_64 random{1};
-  std::lognormal_distribution<double> distribution{0, 0.3};
-};
-
-TEST(PaceControllerTest, FinalizesBelowTheHarmfulRateWithAnyNumberOfMounts) {
-  for (const auto& [mount_count, read_count] : {std::pair(1, 16), {4, 20}, {2000, 1}}) {
-    Site site{.mount_count = mount_count, .reads_per_interval = read_count, .harmful_rate = 100e6};
-    const Duration idle_p99 = site.run_for(30s).p99;
-    site.max_rate = 1000e6;
-    site.run_for(40s);
-    const Site::Summary summary = site.run_for(100s);
-    EXPECT_LT(get_seconds(summary.p99), 1.25 * get_seconds(idle_p99)) << mount_count;
-    EXPECT_GT(summary.mean_rate, 50e6) << mount_count;
+TEST(PaceControllerTest, ConvergesBelowTheKneeWithAnyNumberOfMounts) {
+  for (const auto& [request_count, interval_count] : {std::pair(16, 1), {40, 1}, {200, 5}}) {
+    const auto summary = simulate_migrations({.requests_per_interval = request_count,
+                                              .report_interval_count = interval_count,
+                                              .knee_rate = 50e6},
+                                             100s, wait_for_convergence);
+    EXPECT_LT(summary.p99_ratio, 1.25) << request_count;
+    EXPECT_GT(summary.mean_rate, 32e6) << request_count;
   }
 }
 
-TEST(PaceControllerTest, LeavesHarmlessMigrationNearlyAtFullSpeed) {
-  Site site;
-  site.run_for(30s);
-  site.max_rate = 200e6;
-  EXPECT_GT(site.run_for(300s).mean_rate, 0.93 * site.max_rate);
+TEST(PaceControllerTest, LeavesHarmlessMigrationNearlyAtFullSpeedFromItsStart) {
+  EXPECT_EQ(simulate_migrations({}, 1s).mean_rate, kMaxRate);
+  EXPECT_GT(simulate_migrations({}, 120s).mean_rate, 0.93 * kMaxRate);
 }
 
-TEST(PaceControllerTest, BacksOffWithinASecondOfABurstAndRecoversWithinFive) {
-  Site site;
-  site.run_for(30s);
-  site.max_rate = 200e6;
-  site.run_for(20s);
-  site.added_latency = 5ms;
-  site.run_for(1s);
-  EXPECT_LT(site.run_for(2s).mean_rate, 0.1 * site.max_rate);
-  site.added_latency = 0ms;
-  site.run_for(5s);
-  EXPECT_EQ(site.run_for(1s).mean_rate, site.max_rate);
-}
-
-TEST(PaceControllerTest, KeepsTheFloorAndThenAcceptsALastingRiseOfTheBaseline) {
-  Site site;
-  site.run_for(30s);
-  site.max_rate = 200e6;
-  site.run_for(20s);
-  site.added_latency = 5ms;
-  site.run_for(3s);
-  EXPECT_EQ(site.run_for(1s).mean_rate, PaceController::kMinRate);
-  site.run_for(15s);
-  EXPECT_GT(site.run_for(30s).mean_rate, 0.9 * site.max_rate);
-}
-
-TEST(PaceControllerTest, ForgetsTheBaselineOfAnEarlierHeavyLoad) {
-  Site site{.added_latency = 20ms, .harmful_rate = 50e6};
-  site.run_for(30s);
-  site.added_latency = 0ms;
-  site.run_for(10s);
-  site.max_rate = 1000e6;
-  site.run_for(20s);
-  EXPECT_LT(site.run_for(60s).mean_rate, site.harmful_rate);
-}
-
-TEST(PaceControllerTest, JudgesATierWithoutBaselineByTheTailOfAnother) {
-  for (const double harmful_rate : {50e6, 1e12}) {
-    Site site{.harmful_rate = harmful_rate};
-    site.run_for(30s);
-    site.max_rate = 200e6;
-    site.run_for(2s);
-    site.tier = "capacity";
-    site.added_latency = 500us;
-    site.run_for(20s);
-    const double rate = site.run_for(60s).mean_rate;
-    EXPECT_LT(rate, harmful_rate);
-    EXPECT_GT(rate, std::min(harmful_rate, site.max_rate) / 2);
+TEST(PaceControllerTest, DoesNotTakeRecordedNoiseForHarm) {
+  for (const int interval_count : {1, 5}) {
+    const PaceSimulation model{.report_interval_count = interval_count, .has_noise = true};
+    EXPECT_GT(simulate_migrations(model, 120s).mean_rate, 0.8 * kMaxRate) << interval_count;
   }
 }
 
-TEST(PaceControllerTest, DoesNotTakeTheFirstReadsOfADiskTierForAnOverload) {
-  Site site;
-  site.run_for(30s);
-  site.max_rate = 100e6;
-  site.run_for(2s);
-  site.tier = "capacity";
-  site.median_latency = 12ms;
-  EXPECT_GT(site.run_for(10s).mean_rate, 0.9 * site.max_rate);
+TEST(PaceControllerTest, FindsHarmInRecordedNoise) {
+  const auto summary = simulate_migrations({.has_noise = true, .knee_rate = 15e6}, 120s,
+                                           [](auto& simulation) { simulation.run_for(30s); });
+  EXPECT_LT(summary.mean_rate, 0.35 * kMaxRate);
+}
+
+TEST(PaceControllerTest, LimitsADelayOfFewRequests) {
+  const auto summary = simulate_migrations({.delaying_rate = 30e6}, 100s, wait_for_convergence);
+  EXPECT_LT(summary.mean_rate, 30e6);
+  EXPECT_GT(summary.mean_rate, 15e6);
+}
+
+TEST(PaceControllerTest, EndsAnOverloadWithinSeconds) {
+  const auto summary = simulate_migrations({}, 5s, [](auto& simulation) {
+    simulation.run_for(20s);
+    simulation.knee_rate = 5e6;
+    simulation.run_for(8s);
+  });
+  EXPECT_LT(summary.mean_rate, 0.2 * kMaxRate);
+}
+
+TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
+  // At the migration's start, and during it.
+  for (const Duration delay : {0s, 20s}) {
+    const auto summary = simulate_migrations({}, 30s, [&](auto& simulation) {
+      simulation.run_for(delay);
+      simulation.median_latency *= 5;
+    });
+    EXPECT_GT(summary.mean_rate, 0.85 * kMaxRate);
+  }
+}
+
+TEST(PaceControllerTest, KeepsItsRateIfALowerOneDoesNotHelp) {
+  const PaceSimulation model{.knee_rate = 8e6, .max_slowdown = 0.3};
+  EXPECT_GT(simulate_migrations(model, 120s).mean_rate, 0.7 * kMaxRate);
+}
+
+TEST(PaceControllerTest, ForgetsTheReferenceOfAnEarlierHeavyLoad) {
+  const auto summary =
+      simulate_migrations({.median_latency = 20ms, .knee_rate = 50e6}, 60s, [](auto& simulation) {
+        simulation.median_latency = 2ms;
+        simulation.run_for(60s);
+      });
+  EXPECT_LT(summary.p99_ratio, 1.25);
+}
+
+TEST(PaceControllerTest, ProbesATierWithoutReference) {
+  for (const double knee_rate : {50e6, 1e15}) {
+    const auto summary = simulate_migrations({.knee_rate = knee_rate}, 30s, [](auto& simulation) {
+      simulation.tier = "capacity";
+      simulation.median_latency = 12ms;
+      wait_for_convergence(simulation);
+    });
+    EXPECT_LT(summary.p99_ratio, 1.25);
+    EXPECT_GT(summary.mean_rate, 0.6 * std::min(knee_rate, kMaxRate));
+  }
 }
 
 TEST(PaceControllerTest, KeepsItsLimitWhileNothingMigrates) {
-  Site site{.harmful_rate = 100e6};
-  site.run_for(30s);
-  site.max_rate = 1000e6;
-  site.run_for(60s);
-  site.max_rate = 0;
-  site.run_for(60s);
-  site.max_rate = 1000e6;
-  EXPECT_LT(site.run_for(4s).mean_rate, site.harmful_rate);
+  const auto summary = simulate_migrations({.knee_rate = 50e6}, 2s, [](auto& simulation) {
+    simulation.run_for(60s);
+    simulation.max_rate = 0;
+    simulation.run_for(60s);
+    simulation.max_rate = kMaxRate;
+  });
+  EXPECT_LT(summary.mean_rate, 50e6);
 }
 
-TEST(PaceControllerTest, FindsABaselineIfTheMigrationCameFirst) {
-  Site site{.max_rate = 200e6, .harmful_rate = 50e6, .next_rate = 200e6};
-  site.run_for(150s);
-  EXPECT_LT(site.run_for(60s).mean_rate, site.harmful_rate);
+TEST(PaceControllerTest, RecoversAfterTheHarmHasEnded) {
+  const auto summary = simulate_migrations({.knee_rate = 50e6}, 30s, [](auto& simulation) {
+    simulation.run_for(60s);
+    simulation.knee_rate = 1e15;
+    simulation.run_for(45s);
+  });
+  EXPECT_GT(summary.mean_rate, 0.9 * kMaxRate);
+}
+
+TEST(PaceControllerTest, FindsAReferenceIfTheMigrationCameFirst) {
+  PaceSimulation simulation{.max_rate = kMaxRate, .knee_rate = 50e6};
+  wait_for_convergence(simulation);
+  EXPECT_LT(simulation.run_for(60s).mean_rate, simulation.knee_rate);
 }
 
 TEST(PaceControllerTest, HasNoLimitSoonAfterTheJobsEnd) {
-  Site site{.harmful_rate = 20e6};
-  site.run_for(30s);
-  site.max_rate = 200e6;
-  site.run_for(30s);
-  site.mount_count = 0;
-  site.run_for(3s);
-  EXPECT_FALSE(site.controller.has_foreground());
-  EXPECT_EQ(site.controller.get_rate(), std::nullopt);
+  PaceSimulation simulation{.max_rate = kMaxRate, .knee_rate = 20e6};
+  simulation.run_for(30s);
+  simulation.requests_per_interval = 0;
+  simulation.run_for(3s);
+  EXPECT_FALSE(simulation.controller.has_foreground());
+  EXPECT_EQ(simulation.controller.get_rate(), std::nullopt);
 }
 
 }  // namespace
