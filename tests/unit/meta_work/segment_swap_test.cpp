@@ -361,5 +361,41 @@ TEST_F(SegmentSwapTest, TwoJobsCopyTheSegmentOnce) {
   EXPECT_EQ(copied_bytes_, kFileCount * kFileSize);
 }
 
+/// The parameter is the index of the fragment that rebalancing plans to move.
+class SwapBeforeMoveTest : public SegmentSwapTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SwapBeforeMoveTest, DropsThePlannedMove) {
+  constexpr DepotId kEmptyDepot = 18;
+  set_depot_state(kEmptyDepot, pb::DEPOT_STATE_DOWN);
+  const PackedSegment packed = create_packed_files({tree_});
+  ASSERT_EQ(run_job(start_job(tree_, kCapacity)).state(), pb::Job::STATE_SUCCEEDED);
+  shards_.advance_time(op::kMaxWorkWait);  // Ends the migrator's polls.
+  const DepotId fullest_depot = get_segment(packed.id).fragments(GetParam()).depot();
+  const pb::Claim claim = claim_segment_swap(kMirror);
+  const pb::SwapSegmentRequest request = copy_segment(0, claim.copy());
+  for (DepotId depot = 7; depot < kEmptyDepot; ++depot) {
+    edit_depot(depot, [&](pb::DepotInfo& info) {
+      info.set_used_bytes(depot == fullest_depot ? 100 * kGiB : kGiB);
+    });
+  }
+  set_depot_state(kEmptyDepot, pb::DEPOT_STATE_UP);
+  pb::ReportClaimsRequest heartbeat;
+  heartbeat.add_active(claim.id());
+  pb::KeepReservationsRequest renewal;
+  renewal.add_in_use(request.progress().segment());
+  for (int count = 0; count < 25; ++count) {
+    shards_.advance_time(1s);
+    call(op::kReportClaims, 0, heartbeat);
+    call(op::kKeepReservations, 0, renewal);
+  }
+
+  ASSERT_TRUE(send_swap(request));
+
+  ASSERT_EQ(get_segment(packed.id).fragments_size(), 3);
+  EXPECT_EQ(call(op::kTakeClaim, 0, pb::TakeClaimRequest()).id(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstAndLastFragment, SwapBeforeMoveTest, testing::Values(0, 8));
+
 }  // namespace
 }  // namespace exnode::meta

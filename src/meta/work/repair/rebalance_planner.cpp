@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "exnode/segment_geometry.h"
+#include "meta/layout/repair.h"
 #include "meta/layout/segment_table.h"
 
 namespace exnode::meta {
@@ -145,11 +146,12 @@ void RebalancePlanner::plan_moves(DepotId depot, const pb::RepairOrder& prototyp
 std::optional<pb::Claim> RebalancePlanner::take_move() {
   std::optional<pb::RepairOrder> move = spread_.take_move();
   for (; !move && !moves_.empty(); moves_.pop_front()) {
-    // An earlier move may have changed the segment since this one was planned.
+    // An earlier move or a segment swap may have changed the fragments since this one was planned.
     const pb::RepairOrder& order = moves_.front();
     const auto record = find_segment(*context_.get_snapshot(), order.segment());
-    if (record && has_target(record->segment(), order.allocations(0) % kMaxFragmentCount, order))
-      move = order;
+    const auto index = find_replaceable_fragment(record ? &*record : nullptr, order.segment(),
+                                                 order.allocations(0));
+    if (index && has_target(record->segment(), *index, order)) move = order;
   }
   if (!move) return std::nullopt;
   pb::Claim claim;
