@@ -20,6 +20,7 @@ namespace {
 constexpr uint32_t kListingPageSize = 256;
 /// A silent depot fails sooner, unless the map shows it as up and its handshake is pending.
 constexpr Duration kDepotTimeout = 30s;
+constexpr Duration kDepotStateCheckInterval = 100ms;
 constexpr Duration kShardTimeout = 30s;
 constexpr size_t kConcurrentDepotCount = 16;
 constexpr size_t kMaxListedOrphans = 1000;
@@ -65,7 +66,7 @@ class DepotComparison {
     pb::ListAllocationsRequest request = make_listing_request();
     request.set_start_allocation(make_id(shard_, 0));
     for (bool has_more = true; has_more;) {
-      const auto listing = channel_.call(kDepotListAllocations, request, kDepotTimeout);
+      const auto listing = list_allocations(request);
       if (!listing) return {.depot_error = listing.error()};
       for (const pb::AllocationState& stored : listing->allocations()) {
         request.set_start_allocation(stored.allocation() + 1);
@@ -85,6 +86,28 @@ class DepotComparison {
     return request;
   }
 
+  Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request) {
+    std::promise<Result<pb::ListAllocationsReply>> promise;
+    auto listing = promise.get_future();
+    channel_.call_async(
+        kDepotListAllocations, request, kDepotTimeout,
+        [promise = std::move(promise)](Result<pb::ListAllocationsReply> reply) mutable {
+          promise.set_value(std::move(reply));
+        });
+    for (Duration timeout = rpc::ChannelOptions().liveness_timeout;
+         listing.wait_for(timeout) != std::future_status::ready;
+         timeout = kDepotStateCheckInterval) {
+      const auto cluster = meta_.get_cluster();
+      const pb::DepotInfo* depot = cluster->find_depot(depot_);
+      if ((depot == nullptr || depot->state() != pb::DEPOT_STATE_UP) &&
+          channel_.sample_activity().contact_time == TimePoint()) {
+        return make_error(ErrorCode::kUnavailable, "depot {} is down, and has not answered",
+                          depot_);
+      }
+    }
+    return listing.get();
+  }
+
   Status compare_range(AllocationId start, const pb::ListExpectedAllocationsReply& page) {
     std::map<AllocationId, uint64_t> unsatisfied;
     for (const auto& expected : page.allocations()) {
@@ -93,7 +116,7 @@ class DepotComparison {
     pb::ListAllocationsRequest request = make_listing_request();
     while (start < page.end()) {
       request.set_start_allocation(start);
-      const auto listing = channel_.call(kDepotListAllocations, request, kDepotTimeout);
+      const auto listing = list_allocations(request);
       if (!listing) {
         findings_.depot_error = listing.error();
         return {};
@@ -175,10 +198,8 @@ class Checker {
         unreachable_depots_.insert(depot.id());
         report_.add_unreachable_depots(depot.name());
       } else {
-        auto channel_options = make_depot_channel_options(options.encrypt_remote_data);
-        if (depot.state() != pb::DEPOT_STATE_UP)
-          channel_options.handshake_timeout = channel_options.liveness_timeout;
-        channels_.try_emplace(depot.id(), runtime, credentials, depot.address(), channel_options);
+        channels_.try_emplace(depot.id(), runtime, credentials, depot.address(),
+                              make_depot_channel_options(options.encrypt_remote_data));
       }
     }
   }

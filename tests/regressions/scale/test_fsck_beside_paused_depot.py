@@ -6,11 +6,10 @@ import time
 
 import pytest
 
-from support import known_bug, make_depot_option, measure_seconds
+from support import make_depot_option, measure_seconds
 
 
 @pytest.mark.scale
-@known_bug("NS3", is_race=True)
 @pytest.mark.parametrize("delay_seconds", [pytest.param(0, id="still_up"),
                                            pytest.param(5, id="control_marked_down")])
 def test_fsck_does_not_wait_for_paused_depot(cluster, delay_seconds):
