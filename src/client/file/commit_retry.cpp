@@ -12,8 +12,8 @@ namespace {
 
 /// The first refusal only shows that the file has another writer.
 constexpr uint32_t kRefusalCountForIntent = 2;
-/// Appends do not outdate each other, but a shard accepts only about 1,000 from one data version.
-/// Thousands of appenders thus need a few attempts each, which is far less than a turn for each.
+/// Appends do not outdate each other, but beside other changes a shard accepts only about 1,000
+/// from one data version. A few attempts for each of thousands cost far less than a turn for each.
 constexpr uint32_t kAppendRefusalCountForIntent = 5;
 
 }  // namespace

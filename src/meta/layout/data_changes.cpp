@@ -14,7 +14,7 @@ constexpr uint64_t kSlotCount = uint64_t{1} << 18;
 /// Bounds one traversal. A range costs 1.
 constexpr size_t kMaxTraversalCost = size_t{1} << 18;
 constexpr size_t kRecordCost = 64;
-/// A commit that follows more changes is refused without a traversal.
+/// A commit that follows more changes is refused, unless it needs no traversal.
 constexpr uint64_t kMaxDisjointChangeCount = 1024;
 /// Files that share a slot replace each other's marks, which their clients then repeat.
 constexpr uint64_t kSharedRangeSlotCount = 4093;
@@ -31,8 +31,22 @@ bool has_whole_pages(const pb::CommitWriteRequest& request) {
   return request.has_base_data_version() && !request.has_only_stores();
 }
 
+bool is_contended_append(const CommandContext& context, const pb::CommitWriteRequest& request) {
+  return context.format_version >= op::kLateCommitFormatVersion && request.is_append() &&
+         request.allows_disjoint_changes();
+}
+
+/// Returns the lowest data version of `inode` that only appends are known to have followed.
+uint64_t find_append_base_version(const Reader& store, const pb::Inode& inode) {
+  const auto change = store.load<pb::DataChange>(make_change_key(inode.change_slot()));
+  const bool is_known = change && change->inode() == inode.id() &&
+                        change->data_version() == inode.data_version() &&
+                        change->append_base_version() != 0;
+  return is_known ? change->append_base_version() : inode.data_version();
+}
+
 void record_change(CommandContext& context, pb::Inode& inode, SessionId session, bool is_exact,
-                   std::span<const Extent> extents) {
+                   std::span<const Extent> extents, uint64_t append_base_version = 0) {
   // At data version 0 a file is empty, and so has no page.
   if (context.format_version < op::kDataChangesFormatVersion || inode.data_version() == 0) return;
   pb::DataChange change;
@@ -41,6 +55,7 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
   change.set_previous_slot(inode.change_slot());
   change.set_session(session);
   change.set_is_exact(is_exact && context.format_version >= op::kExactChangesFormatVersion);
+  change.set_append_base_version(append_base_version);
   uint64_t position = 0;
   for (const Extent& extent : extents) {
     change.add_ranges(extent.offset - std::exchange(position, extent.get_end()));
@@ -155,7 +170,9 @@ Result<pb::Empty> wait_for_revocations(QueryContext& context,
 
 void record_commit(CommandContext& context, pb::Inode& inode, const pb::CommitWriteRequest& request,
                    std::span<const Extent> extents) {
-  record_change(context, inode, context.caller.session, !has_whole_pages(request), extents);
+  record_change(
+      context, inode, context.caller.session, !has_whole_pages(request), extents,
+      is_contended_append(context, request) ? find_append_base_version(context.store, inode) : 0);
 }
 
 void record_removal(CommandContext& context, pb::Inode& inode, uint64_t begin, uint64_t end) {
@@ -170,6 +187,11 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
     return find_overlaps(extents, begin, end).empty();
   };
   const auto has_only_disjoint_changes = [&](uint64_t data_version) {
+    // Thousands of appenders would otherwise each traverse the others' changes.
+    if (is_contended_append(context, request) && data_version <= inode.data_version() &&
+        data_version >= find_append_base_version(context.store, inode)) {
+      return true;
+    }
     return context.format_version >= op::kLateCommitFormatVersion &&
            inode.data_version() - data_version <= kMaxDisjointChangeCount &&
            visit_changes(context.store, inode, data_version, context.caller.session, is_disjoint,

@@ -40,6 +40,29 @@ TEST_F(FileOperationsTest, AssignsAppendOffsetsAndCoalesces) {
   EXPECT_THAT(read_extents(inode), ElementsAre(Extent{0, 15, segment.id(), 0}));
 }
 
+TEST_F(FileOperationsTest, AcceptsAnyNumberOfAppendsFromOneDataVersionUntilAResize) {
+  const InodeId inode = create_file();
+  write_range(inode, 0, 1);
+  const pb::Segment segment = reserve_segment();
+  pb::CommitWriteRequest request;
+  request.set_inode(inode);
+  request.set_is_append(true);
+  request.set_allows_disjoint_changes(true);
+  request.set_expected_data_version(1);
+  *request.add_progress() = store_bytes(segment, 1);
+  *request.add_extents() = to_proto(Extent{0, 1, segment.id(), 0});
+  for (int count = 0; count < 2000; ++count) ASSERT_TRUE(call(op::kCommitWrite, request)) << count;
+  EXPECT_EQ(get_inode(inode).size(), 2001);
+
+  pb::CommitWriteRequest late_request = request;
+  late_request.set_expected_data_version(get_inode(inode).data_version());
+  resize_file(inode, pb::ResizeRequest::MODE_TRUNCATE, 5);
+  EXPECT_EQ(get_error_code(call(op::kCommitWrite, late_request)), ErrorCode::kOutdatedState);
+  request.set_expected_data_version(get_inode(inode).data_version());
+  ASSERT_TRUE(call(op::kCommitWrite, request));
+  EXPECT_EQ(get_error_code(call(op::kCommitWrite, late_request)), ErrorCode::kOutdatedState);
+}
+
 TEST_F(FileOperationsTest, KeepsTheLongerOfReorderedProgress) {
   const InodeId inode = create_file();
   const pb::Segment segment = reserve_segment();
