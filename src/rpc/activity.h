@@ -10,6 +10,7 @@ struct Activity {
   TimePoint payload_time;  ///< When an incomplete frame last advanced, in either direction.
   /// When the peer's kernel last acknowledged bytes; the current time if none are outstanding.
   TimePoint acknowledgment_time;
+  TimePoint connect_time;  ///< When TCP connected, unless the connection has closed since.
 };
 
 }  // namespace exnode::rpc

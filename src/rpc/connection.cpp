@@ -136,6 +136,7 @@ void Connection::close(const Error& cause) {
     const std::lock_guard lock(mutex_);
     if (is_closed_.exchange(true)) return;
     transport = std::move(transport_);
+    activity_.connect_time = {};
     is_writer = !std::exchange(is_writing_, true) || !is_established_;
   }
   if (readiness_.is_open()) readiness_.release();
@@ -184,6 +185,7 @@ bool Connection::attach_transport(std::shared_ptr<Transport> transport) {
   {
     const std::lock_guard lock(mutex_);
     transport_ = std::move(transport);
+    activity_.connect_time = Clock::now();
   }
   std::error_code error;
   error = readiness_.assign(transport_->get_descriptor(), error);
@@ -251,7 +253,7 @@ Activity Connection::sample_activity() {
     return activity_;
   }
   const TimePoint now = Clock::now();
-  auto& [contact_time, payload_time, acknowledgment_time] = activity_;
+  auto& [contact_time, payload_time, acknowledgment_time, connect_time] = activity_;
   acknowledgment_time = outgoing_size == 0 ? now : now - info.tcpi_last_ack_recv * 1ms;
   // If only this end's packets are lost, the peer's own packets still count as acknowledgments.
   if (info.tcpi_retransmits > 0) acknowledgment_time = {};

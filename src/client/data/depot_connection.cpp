@@ -18,6 +18,8 @@ constexpr Duration kProbeInterval = 500ms;
 /// Reply intervals older than this no longer influence decisions.
 constexpr Duration kObservationLifetime = 3s;
 constexpr Duration kIntervalPerCostUnit = 10ms;
+/// A younger connection may be one that a proxy accepts and then closes.
+constexpr Duration kMinQueuedConnectionAge = 500ms;
 
 std::atomic<std::optional<uint32_t>> last_slowdown_percent;
 
@@ -38,6 +40,20 @@ pb::ReadRequest make_probe_request(DepotId depot) {
 Duration DepotConnection::Lane::get_stall_timeout() const {
   const Duration congested = congestion ? congestion->get_min_stall_timeout(Clock::now()) : 0s;
   return std::clamp(std::max(3 * reply_interval, congested), min_stall_timeout, kMaxStallTimeout);
+}
+
+void DepotConnection::Lane::record_outcome(bool has_connection_failed) {
+  failure_time = has_connection_failed ? std::optional(Clock::now()) : std::nullopt;
+  if (!has_connection_failed) awaited_connect_time.reset();
+}
+
+bool DepotConnection::Lane::has_new_connection(const rpc::Activity& activity) {
+  if (activity.connect_time <= failure_time.value_or(TimePoint()) ||
+      Clock::now() - activity.connect_time < kMinQueuedConnectionAge) {
+    return false;
+  }
+  awaited_connect_time = awaited_connect_time.value_or(activity.connect_time);
+  return awaited_connect_time == activity.connect_time;
 }
 
 DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials,
@@ -79,7 +95,7 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
   const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
   --lane.pending_count;
-  lane.is_disconnected = is_connection_failure(reply);
+  lane.record_outcome(is_connection_failure(reply));
   if (reply) {
     const Duration reply_gap = now - lane.last_activity_time;
     const Duration stall_timeout = lane.get_stall_timeout();
@@ -94,7 +110,7 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
     lane.latencies.record_request(start_time, now);
     lane.mean_latency += (latency - lane.mean_latency) / 8;
     lane.mean_transit_time += (std::max(latency - service_time, {}) - lane.mean_transit_time) / 8;
-  } else if (lane.is_disconnected) {
+  } else if (lane.failure_time) {
     unresponsive_time_ = now;
     if (!std::exchange(is_unresponsive_, true)) {
       spdlog::warn("depot {} at {} is unreachable: {}", id_, address_, reply.error());
@@ -175,8 +191,8 @@ void DepotConnection::probe_lane(Lane& lane) {
                            [self = shared_from_this(), &lane](const Result<pb::ReadReply>& reply) {
                              const std::lock_guard lock(self->mutex_);
                              lane.probe_time.reset();
-                             lane.is_disconnected = is_connection_failure(reply);
-                             self->is_unresponsive_ &= lane.is_disconnected;
+                             lane.record_outcome(is_connection_failure(reply));
+                             self->is_unresponsive_ &= lane.failure_time.has_value();
                            });
 }
 
@@ -201,8 +217,21 @@ Stall DepotConnection::detect_stall(Transfer transfer, pb::Priority priority, Ti
 }
 
 bool DepotConnection::is_disconnected(Transfer transfer, pb::Priority priority) {
-  const std::lock_guard lock(mutex_);
-  return get_lane(transfer, priority).is_disconnected;
+  Lane& lane = get_lane(transfer, priority);
+  std::unique_lock lock(mutex_);
+  if (!lane.failure_time) return false;
+  lock.unlock();
+  const rpc::Activity activity = lane.channel->sample_activity();
+  lock.lock();
+  return lane.failure_time && !lane.has_new_connection(activity);
+}
+
+bool DepotConnection::awaits_handshake() {
+  return std::ranges::any_of(lanes_, [&](Lane& lane) {
+    const rpc::Activity activity = lane.channel->sample_activity();
+    const std::lock_guard lock(mutex_);
+    return activity.contact_time == TimePoint() && lane.has_new_connection(activity);
+  });
 }
 
 bool DepotConnection::has_send_backlog(Transfer transfer, pb::Priority priority) {

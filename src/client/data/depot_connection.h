@@ -72,7 +72,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Judges a request that has been due since `due_time`. Probes the depot, so call it
   /// periodically.
   Stall detect_stall(Transfer transfer, pb::Priority priority, TimePoint due_time);
-  /// Returns true if the channel's connection has failed, and no reply has arrived since.
+  /// Returns true if the channel's connection has failed, and neither a reply nor a new TCP
+  /// connection has followed.
   bool is_disconnected(Transfer transfer, pb::Priority priority);
   /// Returns true if so many bytes await transmission that further appends may soon be refused.
   bool has_send_backlog(Transfer transfer, pb::Priority priority);
@@ -102,6 +103,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Returns the `foreground_slowdown_percent` of the depot that last acknowledged an append.
   static std::optional<uint32_t> get_last_slowdown_percent();
   const std::string& get_address() const { return address_; }
+  /// Returns whether a connection waits in the depot's queue of handshakes.
+  bool awaits_handshake();
 
  private:
   struct Lane {
@@ -116,8 +119,15 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     Duration mean_transit_time{};
     LatencyWindow latencies;
     std::optional<TimePoint> probe_time;  ///< When detect_stall sent the pending probe.
-    bool is_disconnected = false;
+    /// Of the last request, if its connection failed.
+    std::optional<TimePoint> failure_time;
+    /// Of the connection that has_new_connection has accepted since the last reply.
+    std::optional<TimePoint> awaited_connect_time;
 
+    void record_outcome(bool has_connection_failed);
+    /// Returns whether TCP has connected since `failure_time`, and may be queued at a busy depot.
+    /// Only one connection counts, so that a peer which accepts and never answers is a failure.
+    bool has_new_connection(const rpc::Activity& activity);
     Duration get_stall_timeout() const;
   };
 

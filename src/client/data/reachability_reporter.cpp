@@ -58,7 +58,9 @@ void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
   }
   for (const DepotId id : silent_depots) {
     const pb::DepotInfo* depot = cluster.find_depot(id);
-    if (depot == nullptr || depot->state() != pb::DEPOT_STATE_UP) continue;
+    if (depot == nullptr || depot->state() != pb::DEPOT_STATE_UP ||
+        depots_.get_connection(id)->awaits_handshake())
+      continue;
     silent_since_[id] = previous.try_emplace(id, now).first->second;
     if (now - silent_since_[id] >= kMinUnreachableDuration) request.add_depots(id);
   }

@@ -1,22 +1,35 @@
 """SC2: many mounts connect to the same three busy depots at the same instant."""
 
 import collections
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
 from many_mounts import count_events, limit_cpu_share, list_role_processes, run_simultaneously
-from support import KIB, capture_error, make_content, run_workers
+from support import KIB, capture_error, check_precondition, make_content, run_workers
 
 MOUNT_COUNT = 200
 CONTENT = make_content("library", 16 * KIB)
 
 
+def fail_connections(cluster):
+    """Restarts the depots, after each mount has failed to read from them."""
+    (cluster.mounts[0] / "unread").write_bytes(CONTENT)
+    depots = list_role_processes(cluster, "depot")
+    cluster.kill_processes(depots)
+    readers = [subprocess.Popen(["dd", f"if={mount / 'unread'}", "of=/dev/null", "iflag=direct"],
+                                stderr=subprocess.DEVNULL) for mount in cluster.mounts]
+    for reader in readers:
+        check_precondition(reader.wait(120) != 0, "a read without depots has succeeded")
+    cluster.start_processes(depots)
+
+
 @pytest.mark.scale
-@pytest.mark.parametrize("is_connected", [pytest.param(False, id="first_connection"),
-                                          pytest.param(True, id="control_already_connected")])
-def test_read_waits_for_busy_depots(cluster, is_connected):
+@pytest.mark.parametrize("history", ["first_connection", "after_restart",
+                                     "control_already_connected"])
+def test_read_waits_for_busy_depots(cluster, history):
     """Depots that are up and complete handshakes, with 1% of a core each, cause no EIO."""
     cluster.create("--no-throttle", "--depot-capacity=512MiB", "--migrators=0", "--meta-shards=1",
                    "--depots=ssd=3,capacity=0,archive=0", mount_count=MOUNT_COUNT,
@@ -27,13 +40,15 @@ def test_read_waits_for_busy_depots(cluster, is_connected):
         error = capture_error((cluster.mounts[index] / "library").read_bytes)
         return error, time.monotonic() - start_time
 
-    if is_connected:
+    if history != "first_connection":
         warm_names = [f"warm-{number}" for number in range(12)]
         for name in warm_names:
             (cluster.mounts[0] / name).write_bytes(CONTENT)
         run_workers(lambda index: [(cluster.mounts[index] / name).read_bytes()
                                    for name in warm_names], MOUNT_COUNT)
     (cluster.mounts[0] / "library").write_bytes(CONTENT)
+    if history == "after_restart":
+        fail_connections(cluster)
     depots = list_role_processes(cluster, "depot")
     meta_processes = list_role_processes(cluster, "meta")
     for depot in depots:
