@@ -97,7 +97,10 @@ struct HostOptions {
   /// May change an incoming envelope, or return false to drop it.
   std::function<bool(const rpc::Identity&, pb::RaftEnvelope&)> admit_envelope =
       [](const rpc::Identity&, pb::RaftEnvelope&) { return true; };
-  SeenEntryLookup find_seen_entry;              ///< Runs under the Host's lock. May be empty.
+  SeenEntryLookup find_seen_entry;  ///< Runs under the Host's lock. May be empty.
+  /// Returns how long this node must have been slow before it hands over its leaderships. Runs
+  /// under the Host's lock. May be empty.
+  std::function<Duration()> get_handover_delay;
   WitnessProvider* witness_provider = nullptr;  ///< May be null. Must outlive the Host.
 };
 

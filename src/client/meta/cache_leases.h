@@ -11,7 +11,8 @@
 
 namespace exnode::client {
 
-/// Permission to serve one cached value until its key is revoked or get_remaining returns zero.
+/// Permission to serve one cached value, until its key is revoked, whenever get_remaining is
+/// positive. A renewal ends a lapse, as it comes with all revocations since the grant.
 struct Lease {
   ShardId shard = 0;
   uint64_t epoch = 0;
@@ -52,9 +53,10 @@ class LeaseListener {
   virtual void revoke(std::vector<LeaseKey> keys, std::function<void(size_t index)> done) = 0;
   /// This client's own command changed `keys`. Runs before that call returns.
   virtual void forget(const std::vector<LeaseKey>& keys) = 0;
-  /// Every lease of `shard` ended: it lapsed, the leader changed, or a command's outcome is
-  /// unknown.
+  /// Every lease of `shard` ended: the leader changed, or a command's outcome is unknown.
   virtual void revoke_shard(ShardId shard, std::function<void()> done) = 0;
+  /// No lease of `shard` is valid until the next renewal, and changes may not wait for this client.
+  virtual void handle_lapse(ShardId /*shard*/) {}
   /// A planned change of leader follows in about kTransferNotice. Only a hint, by which the
   /// listener can make the revoke_shard call of that change complete at once.
   virtual void prepare_shard_revocation() {}

@@ -92,13 +92,12 @@ HeldLeases::Ticket HeldLeases::restart(uint64_t term) {
 bool HeldLeases::detect_lapse(TimePoint now) {
   const TimePoint valid_until = valid_until_;
   if (valid_until == TimePoint() || now < valid_until) return false;
-  drop_leases();
   valid_until_ = TimePoint();
   return true;
 }
 
-void HeldLeases::renew_leases(TimePoint send_time) {
-  valid_until_ = std::max(valid_until_.load(), send_time + kCacheLeaseDuration);
+void HeldLeases::renew_leases(TimePoint start_time) {
+  valid_until_ = std::max(valid_until_.load(), start_time + kCacheLeaseDuration);
 }
 
 void HeldLeases::record_own_change(const std::vector<LeaseKey>& keys, uint64_t index) {

@@ -39,6 +39,9 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   uint64_t get_term() const { return term_; }
   uint64_t get_received_revocation() const { return received_revocation_; }
   Duration get_remaining(const Lease& lease, TimePoint now) const;
+  bool has_ended(const Lease& lease, TimePoint now) const {
+    return lease.epoch != epoch_ || lease.expiry <= now;
+  }
   bool is_lapsed(TimePoint now) const { return valid_until_.load() <= now; }
   RequestMark mark_request(TimePoint now) const;
   std::unique_ptr<LeaseReceipt> make_receipt(const RequestMark& mark,
@@ -48,10 +51,10 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   Ticket restart(uint64_t term);
   /// Ends every lease.
   void drop_leases() { ++epoch_; }
-  /// Returns true, once, if the leases ran out before `now`.
+  /// Returns true, once, if the leases ran out before `now`. They are valid again after a renewal.
   bool detect_lapse(TimePoint now);
-  /// Call it after detect_lapse(), and after the listener has seen the same reply's revocations.
-  void renew_leases(TimePoint send_time);
+  /// Call it after detect_lapse(), and after the listener has seen all recorded revocations.
+  void renew_leases(TimePoint start_time);
 
   /// Records that this client's command at log index `index` changed `keys`.
   void record_own_change(const std::vector<LeaseKey>& keys, uint64_t index);

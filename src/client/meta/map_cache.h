@@ -22,7 +22,9 @@ class MapCache {
 
   /// Keeps `map` if it is newer and of the same cluster.
   void offer_map(pb::ClusterMap map) {
-    auto view = std::make_shared<const ClusterView>(std::move(map));
+    offer_view(std::make_shared<const ClusterView>(std::move(map)));
+  }
+  void offer_view(std::shared_ptr<const ClusterView> view) {
     const pb::ClusterMap& offered = view->get_map();
     const std::lock_guard lock(mutex_);
     if (offered.version() <= version_ || (view_ && offered.cluster_id() != cluster_id_)) return;

@@ -122,6 +122,8 @@ class MetaClient {
 
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;
+  /// Returns whether no renewal can make `lease` valid. Lock-free.
+  virtual bool has_ended(const Lease& lease) const { return get_remaining(lease) <= 0s; }
   /// Returns whether no lease of `shard` can be valid before the next renewal. Lock-free.
   virtual bool awaits_renewal(ShardId /*shard*/) const { return false; }
   /// Null detaches the listener; no call to it is in progress on return.

@@ -40,14 +40,22 @@ struct NodeLink {
   /// Notes a request that the node may hold for `hold_time`.
   void expect_reply(TimePoint now, Duration hold_time = {}) {
     reply_deadline = std::min(reply_deadline, now + hold_time + kReplyMargin);
+    if (hold_time == 0s) unconfirmed_send_time = now;
   }
-  void record_reply() { reply_deadline = Clock::now() + heartbeat_hold_time + kReplyMargin; }
+  /// The reply to a request from `send_time` does not show that later ones have reached the node.
+  void record_reply(TimePoint send_time) {
+    if (unconfirmed_send_time <= send_time) unconfirmed_send_time.reset();
+    reply_deadline =
+        Clock::now() + (unconfirmed_send_time ? 0s : heartbeat_hold_time) + kReplyMargin;
+  }
 
   ClientContext& context;
   const std::shared_ptr<rpc::Channel> channel;
   /// The channel of the peer that relays all requests while `channel` is cut off, else null.
   std::shared_ptr<rpc::Channel> relay;
   TimePoint reply_deadline = TimePoint::max();
+  /// Of the last request that the node does not hold, until it or a later one has a reply.
+  std::optional<TimePoint> unconfirmed_send_time;
   TimePoint direct_probe_time;
   TimePoint next_direct_probe_time;
   TimePoint next_relay_probe_time;
@@ -58,6 +66,7 @@ struct NodeLink {
   uint64_t map_recovery_rank = 0;
   uint64_t leadership_version = 0;
   std::map<ShardId, uint64_t> leader_terms;
+  bool offers_long_hold = false;
 
   uint64_t heartbeat_count = 0;
   Duration heartbeat_hold_time{};

@@ -11,7 +11,9 @@ namespace exnode::client {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = meta_protocol::kIdleHoldTime + 2s;
-constexpr Duration kMapFetchTimeout = 1s;
+/// It doubles with each timeout, as a repeated fetch adds to the queue of a busy node.
+constexpr Duration kFirstMapFetchTimeout = 1s;
+constexpr int kMaxTimeoutDoublingCount = 4;
 /// The mean delay before a failed heartbeat is repeated grows from 0 by a step, up to a limit.
 constexpr Duration kRetryDelayStep = 25ms;
 constexpr Duration kMaxRetryDelay = 400ms;
@@ -23,6 +25,27 @@ constexpr Duration kRelayProbeDelay = 150ms;
 constexpr Duration kAcknowledgedSilenceTimeout = 2s;
 /// After this long without a leader of shard 0, the nodes of the map may have been replaced.
 constexpr Duration kSeedDelay = 2s;
+
+/// `base` is the map whose digest the request has named.
+Result<std::shared_ptr<const ClusterView>> decode_map(const pb::GetMapReply& reply,
+                                                      const Buffer& payload,
+                                                      const ClusterView* base) {
+  pb::ClusterMap map;
+  if (!map.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
+      (reply.has_only_changed_depots() && base == nullptr)) {
+    return make_error(ErrorCode::kCorrupt, "cannot decode a cluster map of {} bytes",
+                      payload.size());
+  }
+  if (reply.has_only_changed_depots()) {
+    auto depots = base->get_map().depots();
+    depots.Swap(map.mutable_depots());
+    auto changed = depots.begin();
+    for (pb::DepotInfo& depot : *map.mutable_depots()) {
+      if (changed != depots.end() && changed->id() == depot.id()) depot = std::move(*changed++);
+    }
+  }
+  return std::make_shared<const ClusterView>(std::move(map));
+}
 
 }  // namespace
 
@@ -97,17 +120,18 @@ void NodeMonitor::probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint n
 
 void NodeMonitor::send_probe(const std::shared_ptr<NodeLink>& node,
                              const std::shared_ptr<rpc::Channel>& via) {
-  auto callback = context_.make_locked([this, node, via](const Result<pb::Empty>& reply) {
-    if (!reply || node->is_removed) return;
-    (via ? node->next_relay_probe_time : node->next_direct_probe_time) = {};
-    if (via && Clock::now() < node->reply_deadline) return;  // The current path has answered.
-    node->record_reply();
-    if (std::exchange(node->relay, via) == via) return;
-    spdlog::info("reaching metadata node {} {}", node->channel->get_address(),
-                 via ? "through " + via->get_address() : "directly again");
-    send_heartbeat(node);
-    observer_.handle_route_change();
-  });
+  auto callback = context_.make_locked(
+      [this, node, via, send_time = Clock::now()](const Result<pb::Empty>& reply) {
+        if (!reply || node->is_removed) return;
+        (via ? node->next_relay_probe_time : node->next_direct_probe_time) = {};
+        if (via && Clock::now() < node->reply_deadline) return;  // The current path has answered.
+        node->record_reply(send_time);
+        if (std::exchange(node->relay, via) == via) return;
+        spdlog::info("reaching metadata node {} {}", node->channel->get_address(),
+                     via ? "through " + via->get_address() : "directly again");
+        send_heartbeat(node);
+        observer_.handle_route_change();
+      });
   node->call_async(via, meta_protocol::kProbe, {}, kProbeInterval,
                    [callback](Result<pb::Empty> reply) mutable { callback(reply); });
 }
@@ -156,11 +180,13 @@ void NodeMonitor::send_heartbeat(const std::shared_ptr<NodeLink>& node) {
   request.set_map_version(node->map_version);
   request.set_leadership_version(node->leadership_version);
   request.mutable_recovery_ranks()->insert(recovery_ranks_.begin(), recovery_ranks_.end());
+  request.set_allows_long_hold(node->offers_long_hold);
   observer_.add_sessions(*node, request);
   node->is_heartbeat_open = true;
   const TimePoint send_time = Clock::now();
   node->heartbeat_hold_time = node->leadership_version == 0 ? Duration()
                               : request.sessions().empty()  ? meta_protocol::kIdleHoldTime
+                              : node->offers_long_hold      ? meta_protocol::kLongRenewalHoldTime
                                                             : meta_protocol::kRenewalHoldTime;
   node->expect_reply(send_time, node->heartbeat_hold_time);
   auto callback = context_.make_locked([this, node, number = ++node->heartbeat_count,
@@ -191,7 +217,7 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
     return;
   }
   if (is_latest) node->heartbeat_hold_time = meta_protocol::kIdleHoldTime;  // Until the next one.
-  node->record_reply();
+  node->record_reply(send_time);
   node->retry_delay = {};
   node->refuses_client = false;
   for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
@@ -199,6 +225,7 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   if (!is_latest) return;
   node->map_version = reply->map_version();
   node->map_recovery_rank = reply->map_recovery_rank();
+  node->offers_long_hold = reply->offers_long_hold();
   if (reply->leadership_version() != node->leadership_version) {
     node->leadership_version = reply->leadership_version();
     node->leader_terms = {reply->leader_terms().begin(), reply->leader_terms().end()};
@@ -247,24 +274,35 @@ void NodeMonitor::fetch_newer_map() {
     return;
   }
   is_fetching_map_ = true;
-  auto finish_fetch = context_.make_locked([this, node](const Result<pb::Empty>& reply) {
-    is_fetching_map_ = false;
-    const auto view = context_.maps->get_view();
-    const int depot_count = view ? view->get_map().depots_size() : 0;
-    next_fetch_time_ =
-        Clock::now() + std::max(depot_count, 1) * meta_protocol::kMapIntervalPerDepot;
-    if (reply) return tick();
-    last_error_ = reply.error();
-    node->map_version = 0;
-  });
-  node->call_async(
-      node->relay, meta_protocol::kGetMap, {}, kMapFetchTimeout,
-      [maps = context_.maps, finish_fetch](Result<pb::Empty> reply, Buffer payload) mutable {
-        pb::ClusterMap map;
-        if (reply && map.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-          maps->offer_map(std::move(map));
+  using FetchedView = Result<std::shared_ptr<const ClusterView>>;
+  auto finish_fetch =
+      context_.make_locked([this, node](const FetchedView& fetched, uint64_t depot_digest) {
+        is_fetching_map_ = false;
+        const auto view = context_.maps->get_view();
+        const int depot_count = view ? view->get_map().depots_size() : 0;
+        next_fetch_time_ =
+            Clock::now() + std::max(depot_count, 1) * meta_protocol::kMapIntervalPerDepot;
+        const bool is_timeout = !fetched && fetched.error().code == ErrorCode::kTimeout;
+        fetch_timeout_count_ = is_timeout ? fetch_timeout_count_ + 1 : 0;
+        if (fetched) {
+          fetched_view_ = *fetched;
+          depot_digest_ = depot_digest;
+          return tick();
         }
-        finish_fetch(reply);
+        last_error_ = fetched.error();
+        node->map_version = 0;
+      });
+  pb::GetMapRequest request;
+  request.set_depot_digest(depot_digest_);
+  node->call_async(
+      node->relay, meta_protocol::kGetMap, request,
+      kFirstMapFetchTimeout * (1 << std::min(fetch_timeout_count_, kMaxTimeoutDoublingCount)),
+      [maps = context_.maps, base = fetched_view_, finish_fetch](Result<pb::GetMapReply> reply,
+                                                                 Buffer payload) mutable {
+        if (!reply) return finish_fetch(FetchedView(std::unexpect, reply.error()), uint64_t{0});
+        const FetchedView view = decode_map(*reply, payload, base.get());
+        if (view) maps->offer_view(*view);
+        finish_fetch(view, reply->depot_digest());
       });
 }
 

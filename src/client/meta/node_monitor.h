@@ -69,6 +69,10 @@ class NodeMonitor {
   bool are_revocations_current_ = false;
   bool is_fetching_map_ = false;
   TimePoint next_fetch_time_;
+  int fetch_timeout_count_ = 0;  // Since the last fetch with another result.
+  // The last fetched map, and its GetMapReply.depot_digest.
+  std::shared_ptr<const ClusterView> fetched_view_;
+  uint64_t depot_digest_ = 0;
   Error last_error_{ErrorCode::kUnavailable, "no answer"};
 };
 

@@ -264,6 +264,11 @@ class RemoteMetaClient final : public MetaClient {
     return leases == nullptr ? Duration::zero() : leases->get_remaining(lease, Clock::now());
   }
 
+  bool has_ended(const Lease& lease) const override {
+    const HeldLeases* leases = core_->leases.at(lease.shard);
+    return leases == nullptr || leases->has_ended(lease, Clock::now());
+  }
+
   bool awaits_renewal(ShardId shard) const override {
     const HeldLeases* leases = core_->leases.at(shard);
     return leases != nullptr && leases->is_lapsed(Clock::now());

@@ -242,7 +242,7 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
       return retry_call(id, call, reply.error());
     return fail_call(id, std::unexpected(std::move(reply.error())));
   }
-  if (route_.node) route_.node->record_reply();
+  if (route_.node) route_.node->record_reply(call.mark.send_time);
   if (reply->has_observation_mark()) record_mark(reply->observation_mark());
   if (reply->declared_intent() != 0) return use_declared_intent(id, call, *reply);
   if (call.request.has_intent_claim()) call.request.mutable_intent_claim()->clear_intent();
@@ -402,7 +402,7 @@ void ShardClient::fail_call(CallId id, std::unexpected<Error> error) {
 }
 
 void ShardClient::tick(TimePoint now) {
-  if (leases_->detect_lapse(now)) notify_shard_revoked([] {});
+  detect_lapse(now);
   const auto view = route_.node || calls_.empty() ? nullptr : context_.maps->get_view();
   const bool is_refused = view && monitor_.is_refused();
   const bool is_unknown = view && shard_ >= view->get_shard_count();
@@ -547,6 +547,14 @@ void ShardClient::notify_shard_revoked(std::function<void()> done) {
   });
 }
 
+void ShardClient::detect_lapse(TimePoint now) {
+  if (!leases_->detect_lapse(now)) return;
+  context_.mutex.defer([&context = context_, shard = shard_] {
+    const std::shared_lock lock(context.listener_mutex);
+    if (context.lease_listener != nullptr) context.lease_listener->handle_lapse(shard);
+  });
+}
+
 void ShardClient::acknowledge_revocation(const HeldLeases::Ticket& ticket) {
   const HeldLeases::Completion completion = leases_->complete_revocation(ticket);
   if (completion == HeldLeases::Completion::kObsolete) return;
@@ -600,6 +608,7 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
     auto done = context_.make_locked([this, ticket](size_t index) {
       acknowledge_revocation({ticket.generation, ticket.revocation + index});
     });
+    ++undelivered_update_count_;
     context_.mutex.defer([&context = context_, keys = std::move(keys), done]() mutable {
       const std::shared_lock lock(context.listener_mutex);
       if (context.lease_listener != nullptr) {
@@ -607,14 +616,20 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
       }
       for (size_t index = 0; index < keys.size(); ++index) done(index);
     });
+    context_.mutex.defer(context_.make_locked([this] { --undelivered_update_count_; }));
   }
   if (update.is_renewed() && !context_.close_times.contains(session_)) {
     postpone_eviction(send_time);
+    // Clock rates may differ.
+    const TimePoint start_time =
+        send_time + std::chrono::microseconds(update.renewal_delay_us()) * 19 / 20;
     context_.mutex.defer(
-        context_.make_locked([this, send_time, session = session_, term = update.term()] {
-          if (session != session_ || term != leases_->get_term()) return;
-          if (leases_->detect_lapse(Clock::now())) notify_shard_revoked([] {});
-          leases_->renew_leases(send_time);
+        context_.make_locked([this, start_time, session = session_, term = update.term()] {
+          // A relayed reply runs on another thread than a direct one, and so can overtake it.
+          if (session != session_ || term != leases_->get_term() || undelivered_update_count_ > 0)
+            return;
+          detect_lapse(Clock::now());
+          leases_->renew_leases(start_time);
         }));
   }
   if (!update.layout_hints().empty()) {

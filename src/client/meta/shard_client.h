@@ -91,6 +91,7 @@ class ShardClient {
   void notify_unlinked_inodes(const pb::SessionUpdate& update);
   void restart_leases(uint64_t term);
   void notify_shard_revoked(std::function<void()> done);
+  void detect_lapse(TimePoint now);
   void acknowledge_revocation(const HeldLeases::Ticket& ticket);
 
   ClientContext& context_;
@@ -113,6 +114,7 @@ class ShardClient {
   bool is_opening_session_ = false;
   bool has_lost_session_ = false;
   bool is_fencing_ = false;
+  size_t undelivered_update_count_ = 0;  ///< Those whose revocations the listener has yet to see.
   bool has_unreported_completion_ = false;
   bool is_report_scheduled_ = false;
   std::string unlinked_report_;  ///< For the next heartbeat.

@@ -26,6 +26,13 @@ std::optional<MetadataCache::CachedInode> MetadataCache::find_inode(InodeId inod
                      slot->has_intent};
 }
 
+std::optional<Lease> MetadataCache::find_inode_lease(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const InodeSlot* slot = stripe.inodes.find(inode);
+  return slot != nullptr ? std::optional(slot->lease) : std::nullopt;
+}
+
 std::optional<MetadataCache::CachedEntry> MetadataCache::find_entry(const LeaseKey& key) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);

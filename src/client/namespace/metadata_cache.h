@@ -40,6 +40,8 @@ class MetadataCache {
   explicit MetadataCache(LeaseClock get_remaining, size_t capacity = size_t{1} << 19);
 
   std::optional<CachedInode> find_inode(InodeId inode);
+  /// Returns the lease of a record that has not been revoked, even if it is not valid.
+  std::optional<Lease> find_inode_lease(InodeId inode);
   std::optional<CachedEntry> find_entry(const LeaseKey& key);
   /// Returns null unless the attributes belong to the cached version of `inode`.
   Xattrs find_xattrs(InodeId inode);

@@ -130,14 +130,21 @@ Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions optio
   return std::move(*reply.mutable_inodes(0));
 }
 
+bool NamespaceClient::has_grant(InodeId inode, Duration duration) {
+  const std::optional<Lease> lease = cache_.find_inode_lease(inode);
+  return lease && !meta_.has_ended(*lease) && Clock::now() + duration < lease->expiry;
+}
+
 void NamespaceClient::lease_inodes(
-    std::span<const InodeId> inodes,
+    std::span<const InodeId> inodes, Duration timeout, std::stop_token stop_token,
     std::move_only_function<void(const Result<pb::GetInodesReply>&)> done) {
   pb::GetInodesRequest request;
   request.mutable_inodes()->Add(inodes.begin(), inodes.end());
   auto receipt = std::make_unique<Receipt>();
-  const CallOptions options{
-      .timeout = kCacheLeaseDuration, .receipt = receipt.get(), .requires_leases = true};
+  const CallOptions options{.timeout = timeout,
+                            .stop_token = std::move(stop_token),
+                            .receipt = receipt.get(),
+                            .requires_leases = true};
   meta_.call_async(op::kGetInodes, get_shard(inodes.front()), request, options,
                    [this, receipt = std::move(receipt),
                     done = std::move(done)](Result<pb::GetInodesReply> reply) mutable {

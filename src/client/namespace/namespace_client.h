@@ -46,8 +46,11 @@ class NamespaceClient final : public InodeSource {
   Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
   /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one
   /// shard. `done` runs on an I/O thread with the records.
-  void lease_inodes(std::span<const InodeId> inodes,
+  void lease_inodes(std::span<const InodeId> inodes, Duration timeout, std::stop_token stop_token,
                     std::move_only_function<void(const Result<pb::GetInodesReply>&)> done);
+  /// Returns whether the shard will revoke the record of `inode` from this client if it changes
+  /// within `duration`. A further request would then not make the lease valid any sooner.
+  bool has_grant(InodeId inode, Duration duration);
   /// Like get_inode, but obtains a lease even if `inode` is contended.
   Result<pb::Inode> lease_inode(InodeId inode, std::stop_token stop_token);
 

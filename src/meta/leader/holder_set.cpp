@@ -9,8 +9,8 @@ namespace {
 
 constexpr uint32_t kSlotsPerWord = 48;
 constexpr uint64_t kSlotMask = (uint64_t{1} << kSlotsPerWord) - 1;
-/// These take as much memory as a key in a hash table.
-constexpr size_t kWordsPerCostUnit = 16;
+/// With its key in a hash table, a unit takes 100 to 620 bytes.
+constexpr size_t kWordsPerCostUnit = 64;
 
 uint64_t make_empty_word(HolderSlot slot) {
   return uint64_t{slot / kSlotsPerWord} << kSlotsPerWord;

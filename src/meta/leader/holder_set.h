@@ -26,7 +26,7 @@ class HolderSet {
   bool is_empty() const { return words_.empty(); }
   bool contains(HolderSlot slot) const;
   size_t get_count() const;
-  /// Returns the memory of the set and its key, in units of that of a key with one holder.
+  /// Returns the set's share of a LeaseTable's capacity, which bounds its memory.
   size_t get_cost() const;
   /// In ascending order.
   void visit_slots(absl::FunctionRef<void(HolderSlot)> visitor) const;

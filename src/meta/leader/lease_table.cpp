@@ -10,14 +10,21 @@ namespace {
 
 constexpr size_t kBucketCount = 16384;
 constexpr size_t kMaxRevocationsPerUpdate = 4096;
-/// Above this count, grants of the old generation are revoked to make room for new ones.
-constexpr size_t kEvictionThreshold = LeaseTable::kMaxGrantCount * 3 / 4;
+/// Above this share of the capacity, grants of the old generation are revoked to make room.
+constexpr size_t kEvictionThresholdPercent = 75;
+/// Each session between the next two counts adds this to the capacity. A key that many sessions
+/// hold is in both generations.
+constexpr size_t kCapacityPerSession = 256;
+constexpr size_t kMinCountedSessionCount = 32;
+constexpr size_t kMaxCountedSessionCount = 2080;
 /// Well below kMaxRevocationsPerUpdate, beyond which a holder gets no renewal.
 constexpr size_t kMaxEvictionsPerInterval = 1024;
 /// Bounds the directory entries, and their grants, that evictions spare.
 constexpr size_t kMaxRetainedCount = LeaseTable::kMaxGrantCount / 8;
 /// Below the node's tick of 50 ms, so that a slightly early tick is not skipped.
 constexpr Duration kEvictionInterval = 40ms;
+/// A pause ends with a tick, which would multiply a shorter one.
+constexpr Duration kMinRoundPause = 10ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
 constexpr size_t kMaxLayoutChangesPerUpdate = 1024;
@@ -62,6 +69,12 @@ void LeaseTable::remove_session(SessionId session) {
   wake_holder(holder);
 }
 
+size_t LeaseTable::get_capacity() const {
+  const size_t count =
+      std::clamp(holders_.size(), kMinCountedSessionCount, kMaxCountedSessionCount);
+  return kMaxGrantCount + (count - kMinCountedSessionCount) * kCapacityPerSession;
+}
+
 LeaseTable::Bucket& LeaseTable::get_bucket(const LeaseKey& key) {
   return buckets_[key.get_stable_hash() % kBucketCount];
 }
@@ -76,7 +89,7 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
                              revoking_keys_.contains(client::make_all_entries_key(key.inode)));
   if (holder == holders_.end() || bucket.changed_index > index || (is_contended && !is_required) ||
       holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
-      grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
+      grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * get_capacity()) {
     record_unleased_reader(session, key);
     return false;
   }
@@ -380,9 +393,16 @@ void LeaseTable::advance_round(InodeId inode, TimePoint now) {
 
 void LeaseTable::advance_completed_rounds(TimePoint now) {
   for (const InodeId inode : std::exchange(completed_rounds_, {})) {
-    const auto round = rounds_.find(inode);
-    if (round != rounds_.end() && is_round_complete(inode, round->second))
+    const auto entry = rounds_.find(inode);
+    if (entry == rounds_.end() || !is_round_complete(inode, entry->second)) continue;
+    Round& round = entry->second;
+    const Duration pause = std::min(now - round.start_time, kMaxRoundPause);
+    if (round.deferred_sequences.size() < kPausedRoundSizeFactor * min_round_size_ ||
+        pause < kMinRoundPause) {
       advance_round(inode, now);
+    } else if (!round.pause_end_time) {
+      round.pause_end_time = now + pause;
+    }
   }
 }
 
@@ -392,7 +412,8 @@ void LeaseTable::advance_stalled_rounds(TimePoint now) {
     if (std::exchange(round.has_progress, false)) round.progress_time = now;
     const Duration timeout = std::min(kRoundStallTimeout + round.size * kRoundStallTimeoutPerHolder,
                                       kLeaderLeaseDuration);
-    if (now - round.progress_time >= timeout) stalled_inodes.push_back(inode);
+    if (now >= round.pause_end_time.value_or(round.progress_time + timeout))
+      stalled_inodes.push_back(inode);
   }
   for (const InodeId inode : stalled_inodes) advance_round(inode, now);
 }
@@ -556,7 +577,7 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
     ++holder.first_number;
   }
   complete_acknowledged_ranges(holder, heartbeat);
-  if (can_renew) holder.expiry = std::max(holder.expiry, now + kLeaderLeaseDuration);
+  if (can_renew) renew_leases(heartbeat.session(), now);
 
   wake_holder(holder);  // Ends the heartbeat that this one replaces.
   holder.wake = std::move(wake);
@@ -568,6 +589,11 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
     wake_holder(holder);
   }
   advance_completed_rounds(now);
+}
+
+void LeaseTable::renew_leases(SessionId session, TimePoint now) {
+  Holder& holder = holders_.at(session);
+  holder.expiry = std::max(holder.expiry, now + kLeaderLeaseDuration);
 }
 
 void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {
@@ -683,7 +709,8 @@ void LeaseTable::tick(TimePoint now) {
   }
   if (now >= early_changes_expiry_) early_changes_.clear();
   std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry <= now; });
-  if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);
+  if (grant_counts_[0] + grant_counts_[1] > get_capacity() * kEvictionThresholdPercent / 100)
+    evict_old_grants(now);
   absl::erase_if(late_sessions_,
                  [&](SessionId session) { return holders_.at(session).expiry <= now; });
   advance_completed_rounds(now);

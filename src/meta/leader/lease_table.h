@@ -32,6 +32,11 @@ inline constexpr size_t kMinRoundSize = 8;
 inline constexpr Duration kRoundStallTimeout = 100ms;
 /// Added for each holder, up to a lease's duration in all, as more holders have longer pauses.
 inline constexpr Duration kRoundStallTimeoutPerHolder = 5ms;
+/// A round of this multiple of the least size is followed by a pause as long as itself, up to the
+/// next limit. Rounds would otherwise fill a busy leader's queues, in which the holders' own
+/// requests wait, and so keep the file open for more rounds.
+inline constexpr size_t kPausedRoundSizeFactor = 8;
+inline constexpr Duration kMaxRoundPause = kLeaderLeaseDuration / 2;
 
 /// The cache leases that a shard's leader has granted in one term. Performs no I/O, reads no clock
 /// and is not thread-safe.
@@ -45,7 +50,7 @@ inline constexpr Duration kRoundStallTimeoutPerHolder = 5ms;
 class LeaseTable {
  public:
   using Task = std::move_only_function<void()>;
-  /// In units of HolderSet::get_cost, of which a key takes one for up to 768 holders.
+  /// For few sessions, in units of HolderSet::get_cost: a key takes one for up to 3,072 holders.
   static constexpr size_t kMaxGrantCount = size_t{1} << 18;
 
   /// `schedule` receives the tasks that become ready; it must not run them re-entrantly.
@@ -102,6 +107,8 @@ class LeaseTable {
   /// Processes acknowledgements, renews if `can_renew`, and keeps `wake` until there is an update.
   void record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool can_renew, TimePoint now,
                         Task wake);
+  /// The client may learn of this only from a later fill_update.
+  void renew_leases(SessionId session, TimePoint now);
   /// Adds the updates for the reply to `heartbeat`; may clear `is_renewed`.
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
@@ -167,7 +174,9 @@ class LeaseTable {
     uint64_t last_sequence = 0;
     TimePoint progress_time;
     int64_t size = 0;
-    bool has_progress = false;  ///< Since the last tick.
+    TimePoint start_time = progress_time;
+    std::optional<TimePoint> pause_end_time;  ///< Set once it is complete.
+    bool has_progress = false;                ///< Since the last tick.
     /// The revocations of the next round, by holder.
     absl::btree_map<SessionId, uint64_t> deferred_sequences;
     bool defers_late_sessions = false;
@@ -184,6 +193,8 @@ class LeaseTable {
   };
   using Grants = absl::flat_hash_map<LeaseKey, HolderSet>;
 
+  /// Returns the limit of the grants' cost, which grows with the sessions.
+  size_t get_capacity() const;
   /// Includes the sessions that have ended since their grant, and may visit a session twice.
   void visit_holders(const LeaseKey& key, absl::FunctionRef<void(SessionId)> visitor) const;
   /// Returns whether `slot` has been added to the new generation's holders of `key`.
@@ -213,6 +224,7 @@ class LeaseTable {
   /// Ends the round of `inode`, and sends the deferred revocations as the next one.
   void advance_round(InodeId inode, TimePoint now);
   void advance_completed_rounds(TimePoint now);
+  /// Also those whose pause has ended.
   void advance_stalled_rounds(TimePoint now);
   /// Returns null unless one of `keys` has `is_renamed`.
   RenamePointer record_rename(std::span<const LeaseKey> keys, SessionId caller, TimePoint now);

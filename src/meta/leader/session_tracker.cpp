@@ -42,6 +42,7 @@ SessionTracker::SessionTracker(LeaderTerm& term, LeaseTable& leases)
         .heartbeat_age_revision = heartbeat_age.revision(),
         .open_heartbeat_age_revision = is_silent ? heartbeat_age.revision() : 0};
   }
+  session_count_ = sessions_.size();
 }
 
 void SessionTracker::stop() const { set_suspension_gauge(term_.shard, 0); }
@@ -56,11 +57,13 @@ void SessionTracker::tick(TimePoint now) {
 void SessionTracker::add_session(SessionId session, bool is_mount) {
   leases_.add_session(session, false);
   sessions_[session] = {term_.node.active_clock.get_time(), is_mount};
+  session_count_ = sessions_.size();
 }
 
 void SessionTracker::remove_session(SessionId session) {
   leases_.remove_session(session);
   sessions_.erase(session);
+  session_count_ = sessions_.size();
 }
 
 bool SessionTracker::record_heartbeat(const pb::SessionHeartbeat& heartbeat,
@@ -86,6 +89,21 @@ bool SessionTracker::record_heartbeat(const pb::SessionHeartbeat& heartbeat,
   const bool can_renew = is_alive && has_raft_lease && !session->second.is_suspended;
   leases_.record_heartbeat(heartbeat, can_renew, now, std::move(wake));
   return can_renew;
+}
+
+bool SessionTracker::extend_renewal(SessionId session) {
+  // In the order of record_heartbeat.
+  const TimePoint now = Clock::now();
+  if (!term_.group->get_lease_expiry()) return false;
+  const TimePoint active_time = term_.node.active_clock.get_time();
+  const std::lock_guard lock(term_.mutex);
+  const auto entry = sessions_.find(session);
+  if (term_.is_stopped || entry == sessions_.end()) return false;
+  Liveness& liveness = entry->second;
+  if (liveness.is_being_evicted || liveness.is_suspended) return false;
+  liveness.last_heartbeat_time = std::max(liveness.last_heartbeat_time, active_time);
+  leases_.renew_leases(session, now);
+  return true;
 }
 
 bool SessionTracker::is_client_revoked(SessionId session) const {
@@ -123,10 +141,19 @@ void SessionTracker::check_silent_sessions() {
       get_counter("exnode_meta_evicted_sessions_total", "Sessions evicted for missing heartbeats")
           .Increment();
     }
-    pb::EvictSessionRequest eviction;
-    eviction.set_session(session);
-    term_.defer_command(op::kEvictSession, eviction);
+    propose_eviction(session, liveness);
   }
+}
+
+void SessionTracker::propose_eviction(SessionId session, Liveness& liveness) {
+  if (std::exchange(liveness.has_pending_eviction, true)) return;
+  pb::EvictSessionRequest eviction;
+  eviction.set_session(session);
+  const auto finish = [this, session](const pb::MetaReply&) {
+    if (const auto entry = sessions_.find(session); entry != sessions_.end())
+      entry->second.has_pending_eviction = false;
+  };
+  term_.defer_command(op::kEvictSession, eviction, term_.make_locked(finish));
 }
 
 void SessionTracker::propose_suspension(SessionId session, Liveness& liveness, bool is_suspended) {

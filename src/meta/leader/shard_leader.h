@@ -56,6 +56,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   /// Returns whether the session's leases were renewed. `wake` runs once there is an update.
   bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
+  /// See SessionTracker::extend_renewal.
+  bool extend_renewal(SessionId session) { return sessions_.extend_renewal(session); }
+  size_t get_session_count() const { return sessions_.get_session_count(); }
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
   void send_unlinked_inodes(SessionId session, std::string inodes);

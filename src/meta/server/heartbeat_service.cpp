@@ -15,13 +15,17 @@ constexpr Duration kUnrenewedHoldTime = 20ms;
 /// A new map wakes this many heartbeats at once, and as many after each further interval.
 constexpr int kAnnouncementBatchSize = 32;
 constexpr Duration kAnnouncementInterval = 10ms;
+/// Further updates within one interval are a burst, as when all mounts hold a changed record.
+constexpr int kMaxInlineReplyCount = 32;
+constexpr Duration kBurstInterval = 2ms;
 
 /// Gives each session a fixed phase in the period, so that an announcement to all clients does not
 /// leave their heartbeats synchronized.
-Duration get_renewal_hold_time(SessionId session, TimePoint now) {
-  constexpr Duration kPeriod = meta_protocol::kRenewalHoldTime;
-  const Duration phase(mix_bits(session) % kPeriod.count());
-  return kPeriod - (now.time_since_epoch() + phase) % kPeriod;
+Duration get_renewal_hold_time(SessionId session, bool is_long, TimePoint now) {
+  const Duration period =
+      is_long ? meta_protocol::kLongRenewalHoldTime : meta_protocol::kRenewalHoldTime;
+  const Duration phase(mix_bits(session) % period.count());
+  return period - (now.time_since_epoch() + phase) % period;
 }
 
 }  // namespace
@@ -35,14 +39,20 @@ struct HeartbeatService::Poll {
 
   pb::HeartbeatRequest request;
   rpc::Responder<pb::HeartbeatReply> responder;
+  TimePoint arrival_time = Clock::now();
   std::vector<Session> sessions;
   std::atomic<bool> is_woken = false;
   /// The reply waits for two things: the end of the request's processing, and the first wake-up.
   std::atomic<int> hold_count = 2;
 };
 
-HeartbeatService::HeartbeatService(const client::MapCache& maps, const ReplicaSet& replicas)
-    : maps_(maps), replicas_(replicas), leadership_version_(generate_random_id()) {}
+HeartbeatService::HeartbeatService(const client::MapCache& maps, const ReplicaSet& replicas,
+                                   rpc::Runtime& reply_runtime, size_t min_long_hold_session_count)
+    : maps_(maps),
+      replicas_(replicas),
+      reply_runtime_(reply_runtime),
+      min_long_hold_session_count_(min_long_hold_session_count),
+      leadership_version_(generate_random_id()) {}
 
 void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
                                         rpc::Responder<pb::HeartbeatReply> responder) {
@@ -59,7 +69,7 @@ void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
     bool is_renewed = false;
     if (leader && leader->get_term() == heartbeat.term()) {
       is_renewed = leader->record_heartbeat(heartbeat, [this, weak = std::weak_ptr(poll)] {
-        if (const auto strong = weak.lock()) wake_poll(*strong);
+        if (auto strong = weak.lock()) handle_update(std::move(strong));
       });
       poll->sessions.push_back({&heartbeat, leader, is_renewed});
     }
@@ -67,8 +77,9 @@ void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
   }
   const TimePoint now = Clock::now();
   if (!poll->sessions.empty()) {
-    hold_time = std::min(hold_time,
-                         get_renewal_hold_time(poll->sessions.front().heartbeat->session(), now));
+    hold_time =
+        std::min(hold_time, get_renewal_hold_time(poll->sessions.front().heartbeat->session(),
+                                                  poll->request.allows_long_hold(), now));
   }
   std::unique_lock lock(mutex_);
   const bool has_news = poll->request.leadership_version() != leadership_version_ ||
@@ -77,6 +88,20 @@ void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
   lock.unlock();
   if (has_news) wake_poll(*poll);
   release_poll(*poll);
+}
+
+void HeartbeatService::handle_update(std::shared_ptr<Poll> poll) {
+  if (poll->is_woken) return;
+  std::unique_lock lock(mutex_);
+  if (const TimePoint now = Clock::now(); now >= burst_end_time_) {
+    burst_end_time_ = now + kBurstInterval;
+    burst_size_ = 0;
+  }
+  const bool is_burst =
+      ++burst_size_ > kMaxInlineReplyCount && session_count_ >= min_long_hold_session_count_;
+  lock.unlock();
+  if (!is_burst) return wake_poll(*poll);
+  reply_runtime_.post([this, poll = std::move(poll)] { wake_poll(*poll); });
 }
 
 void HeartbeatService::wake_poll(Poll& poll) {
@@ -95,9 +120,16 @@ void HeartbeatService::release_poll(Poll& poll) {
     update.set_session(session.heartbeat->session());
     update.set_term(leader->get_term());
     update.set_is_renewed(session.is_renewed);
+    // First, so that the update has every revocation that did not wait for this renewal.
+    if (const Duration delay = Clock::now() - poll.arrival_time;
+        session.is_renewed && poll.request.allows_long_hold() &&
+        leader->extend_renewal(update.session())) {
+      update.set_renewal_delay_us(delay / 1us);
+    }
     leader->fill_update(*session.heartbeat, update);
     if (update.revoked_size() > 0) revocation_count.Increment(update.revoked_size());
   }
+  reply.set_offers_long_hold(session_count_ >= min_long_hold_session_count_);
   if (const auto view = maps_.get_view()) {
     reply.set_map_version(view->get_map().version());
     reply.set_map_recovery_rank(view->get_map().recovery_rank());
@@ -122,6 +154,7 @@ void HeartbeatService::announce_leadership(ShardId shard, uint64_t term) {
 }
 
 void HeartbeatService::tick() {
+  session_count_ = replicas_.count_sessions();
   const auto view = maps_.get_view();
   const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);

@@ -28,6 +28,16 @@ constexpr Duration kReplicaTickInterval = 10ms;
 constexpr size_t kRaftThreadCount = 2;
 constexpr size_t kDepotThreadCount = 2;
 
+/// A burst of requests from many clients makes a node slow too. A handover would move that load to
+/// a peer and add to it, as each client must then lease its cache again.
+Duration compute_handover_delay(size_t session_count) {
+  constexpr int64_t kUncountedSessionCount = 32;
+  constexpr Duration kDelayPerSession = 200ms;
+  constexpr Duration kMaxDelay = 30s;
+  const int64_t counted = static_cast<int64_t>(session_count) - kUncountedSessionCount;
+  return std::clamp<Duration>(counted * kDelayPerSession, 0s, kMaxDelay);
+}
+
 size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
 
 Result<std::optional<pb::ClusterMap>> load_own_map(const MetaConfig& config) {
@@ -54,6 +64,7 @@ class MetaNode final : public Daemon {
         runtime_(get_thread_count(), "meta-io"),
         raft_runtime_(kRaftThreadCount, "raft-io"),
         depot_runtime_(kDepotThreadCount, "depot-io"),
+        reply_runtime_(1, "heartbeats"),
         server_(runtime_, credentials_,
                 {.is_revoked =
                      [maps = context_.maps, witness = witness_](const rpc::Identity& peer) {
@@ -68,7 +79,7 @@ class MetaNode final : public Daemon {
         peer_filter_(config.node_id, credentials_.get_identity().name, *context_.maps,
                      address_changes_),
         seen_position_table_(*context_.maps, replicas_),
-        heartbeats_(*context_.maps, replicas_),
+        heartbeats_(*context_.maps, replicas_, reply_runtime_),
         relay_(*context_.maps, server_, runtime_, credentials_) {
     if (config.min_packed_file_count != 0)
       context_.min_packed_file_count = config.min_packed_file_count;
@@ -91,6 +102,7 @@ class MetaNode final : public Daemon {
     server_.stop();
     timer_.cancel();
     replica_timer_.cancel();
+    reply_runtime_.stop();
     heartbeat_timer_.cancel();
     scrubber_.reset();
     context_.workers.join();
@@ -122,6 +134,8 @@ class MetaNode final : public Daemon {
         .admit_envelope = std::bind_front(&PeerFilter::admit_envelope, &peer_filter_),
         .find_seen_entry =
             std::bind_front(&SeenPositionTable::find_seen_entry, &seen_position_table_),
+        .get_handover_delay =
+            [this] { return compute_handover_delay(heartbeats_.get_session_count()); },
         .witness_provider = &depot_witnesses_};
     options.channel_options.is_control_channel = true;
     host_ =
@@ -130,10 +144,10 @@ class MetaNode final : public Daemon {
                              relay_, seen_position_table_);
     timer_ = depot_runtime_.start_periodic_timer(kNodeTickInterval,
                                                  [this] { context_.active_clock.get_time(); });
-    replica_timer_ = runtime_.start_periodic_timer(kReplicaTickInterval, [this] {
-      replicas_.tick();
-      heartbeats_.tick();
-    });
+    replica_timer_ =
+        runtime_.start_periodic_timer(kReplicaTickInterval, [this] { replicas_.tick(); });
+    reply_timer_ =
+        reply_runtime_.start_periodic_timer(kReplicaTickInterval, [this] { heartbeats_.tick(); });
     TRY(server_.listen(config_.listen_address));
     heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
       pb::MetaNodeHeartbeatRequest request;
@@ -195,6 +209,7 @@ class MetaNode final : public Daemon {
   // Clients' traffic cannot occupy these, so an overload causes no election and no down depot.
   rpc::Runtime raft_runtime_;
   rpc::Runtime depot_runtime_;
+  rpc::Runtime reply_runtime_;  ///< Answers held heartbeats, so that no request waits for them.
   rpc::Server server_;
   ReplicaSet replicas_;
   std::optional<StoreScrubber> scrubber_;
@@ -209,6 +224,7 @@ class MetaNode final : public Daemon {
   std::optional<RequestHandler> request_handler_;
   rpc::Timer timer_;
   rpc::Timer replica_timer_;
+  rpc::Timer reply_timer_;
   rpc::Timer heartbeat_timer_;
   std::optional<MapFollower> map_follower_;
   std::optional<NamespaceRepairer> repairer_;

@@ -88,6 +88,18 @@ bool ReplicaSet::has_inodes(ShardId shard) const {
   return has_found_inode;
 }
 
+size_t ReplicaSet::count_sessions() const {
+  std::shared_lock lock(mutex_);
+  const auto replicas = replicas_;
+  lock.unlock();
+  size_t count = 0;
+  for (const auto& [shard, replica] : replicas) {
+    if (const auto leader = replica->get_leader())
+      count = std::max(count, leader->get_session_count());
+  }
+  return count;
+}
+
 void ReplicaSet::tick() {
   std::shared_lock lock(mutex_);
   const auto replicas = replicas_;

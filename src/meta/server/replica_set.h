@@ -28,6 +28,8 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// Returns null if `shard` has no store here.
   std::shared_ptr<const StoreSnapshot> find_snapshot(ShardId shard) const;
   std::map<ShardId, std::vector<std::filesystem::path>> list_table_files() const;
+  /// Returns the most sessions that one of the shards with a leader on this node has.
+  size_t count_sessions() const;
   void tick();
 
   Result<std::shared_ptr<raft::StateMachine>> open_state_machine(

@@ -65,10 +65,8 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
     heartbeats.handle_heartbeat(std::move(request), std::move(responder));
   });
   relay.add_handler(meta_protocol::kGetMap,
-                    [this](const rpc::Identity& peer, auto, auto, auto responder) {
-                      const Result<Buffer> map = get_encoded_map(peer.role);
-                      if (!map) return responder.respond(std::unexpected(map.error()));
-                      responder.respond(pb::Empty(), {*map});
+                    [this](const rpc::Identity& peer, auto request, auto, auto responder) {
+                      send_map(peer.role, request, std::move(responder));
                     });
   relay.add_handler(meta_protocol::kProbe, [](const auto&, auto, auto, auto responder) {
     responder.respond(pb::Empty());
@@ -165,19 +163,19 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
                           });
 }
 
-Result<Buffer> RequestHandler::get_encoded_map(rpc::Role role) {
-  const auto view = node_.maps->get_view();
-  if (!view) return make_error(ErrorCode::kUnavailable, "node {} has no cluster map", node_id_);
-  const std::lock_guard lock(map_mutex_);
-  if (view->get_map().version() > encoded_map_version_) {
-    pb::ClusterMap map = view->get_map();
-    encoded_map_version_ = map.version();
-    encoded_map_with_keys_ = Buffer::copy_from(map.SerializeAsString());
-    map.clear_capability_keys();
-    encoded_map_without_keys_ = Buffer::copy_from(map.SerializeAsString());
+void RequestHandler::send_map(rpc::Role role, const pb::GetMapRequest& request,
+                              rpc::Responder<pb::GetMapReply> responder) {
+  static auto& byte_count =
+      get_counter("exnode_meta_map_bytes_total", "Bytes of cluster maps sent to clients");
+  auto view = node_.maps->get_view();
+  if (!view) {
+    return responder.respond(
+        make_error(ErrorCode::kUnavailable, "node {} has no cluster map", node_id_));
   }
   const bool needs_keys = role == rpc::Role::kMeta || role == rpc::Role::kDepot;
-  return needs_keys ? encoded_map_with_keys_ : encoded_map_without_keys_;
+  const auto [reply, payload] = map_encoder_.encode_map(std::move(view), request, needs_keys);
+  byte_count.Increment(static_cast<double>(payload.size()));
+  responder.respond(reply, {payload});
 }
 
 pb::NodeStatus RequestHandler::get_node_status() const {

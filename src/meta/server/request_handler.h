@@ -5,6 +5,7 @@
 #include "meta/recovery/inode_id_guard.h"
 #include "meta/recovery/seen_position_table.h"
 #include "meta/server/heartbeat_service.h"
+#include "meta/server/map_encoder.h"
 #include "meta/server/relay_service.h"
 #include "proto/cluster.pb.h"
 
@@ -25,7 +26,8 @@ class RequestHandler {
                        rpc::Responder<pb::MetaReply> responder);
   /// Fails with kBusy if `request` would give a disk a new ID while the map may have lost a depot.
   Status check_registration(const pb::MetaRequest& request) const;
-  Result<Buffer> get_encoded_map(rpc::Role role);
+  void send_map(rpc::Role role, const pb::GetMapRequest& request,
+                rpc::Responder<pb::GetMapReply> responder);
   pb::NodeStatus get_node_status() const;
 
   NodeId node_id_;
@@ -38,11 +40,7 @@ class RequestHandler {
   /// The node started with depots in its map, and none has renewed with shard 0 here since. Such a
   /// renewal would reveal a rollback.
   std::atomic<bool> is_map_unconfirmed_ = false;
-
-  std::mutex map_mutex_;
-  uint64_t encoded_map_version_ = 0;
-  Buffer encoded_map_with_keys_;
-  Buffer encoded_map_without_keys_;
+  MapEncoder map_encoder_;
 };
 
 }  // namespace exnode::meta

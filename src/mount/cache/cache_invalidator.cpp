@@ -21,6 +21,8 @@ constexpr Duration kWalkRevocationTimeout = client::kCacheLeaseDuration;
 /// For the revocation of one file. Without a new lease, the next change would not wait for this
 /// mount.
 constexpr int kMaxRevocationAttempts = 64;
+/// Likewise. A shorter one would repeat the requests that are queued at a busy leader.
+constexpr Duration kRevocationRefreshTimeout = 60s;
 /// For one file. A drop blocks if a READ locks one of its pages first.
 constexpr int kMaxExpiryDropCount = 4;
 /// So many revocations at once come from a shard that evicts old leases, not from changes.
@@ -73,6 +75,7 @@ CacheInvalidator::CacheInvalidator(client::MetaClient& meta, client::NamespaceCl
 
 void CacheInvalidator::stop() {
   check_timer_.cancel();
+  refresh_cancellation_.request_stop();
   idle_files_.stop();
   tasks_.stop();
   entry_notifier_.stop();
@@ -283,13 +286,28 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   const RevocationHold hold(nullptr, [done = std::move(done)](void*) { done(); });
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   // A new leader knows of no lease, and acknowledges changes once this revocation is complete.
+  std::vector<InodeId> batch;
+  for (const InodeId inode : drop_kernel_caches(shard, hold)) {
+    batch.push_back(inode);
+    if (batch.size() == kMaxRefreshBatchSize) refresh_files(std::exchange(batch, {}), hold);
+  }
+  if (!batch.empty()) refresh_files(std::move(batch), hold);
+}
+
+void CacheInvalidator::handle_lapse(ShardId shard) {
+  // The renewal brings the revocations of the files that have changed, so none needs a request.
+  drop_kernel_caches(shard, nullptr);
+}
+
+std::vector<InodeId> CacheInvalidator::drop_kernel_caches(ShardId shard,
+                                                          const RevocationHold& hold) {
   idle_files_.revoke_shard(shard, hold);
   if (auto task = late_replies_.revoke_shard(shard))
     tasks_.post([task = std::move(task), hold]() mutable { task(); });
   acl_expiry_.expire_shard(
       shard, start_revocation([whole = std::make_shared<RevocationHold>(hold)] { whole->reset(); },
                               Clock::now() + kMaxKernelTimeout));
-  std::vector<InodeId> batch;
+  std::vector<InodeId> inodes;
   for (const auto& file : pages_.list_active_files()) {
     if (get_shard(file.inode) != shard) continue;
     // Pages that may be pinned stay until the refresh finds a change, or their lease runs out.
@@ -297,10 +315,9 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
         (!file.may_have_dirty_pages() || file.lease_expiry < Clock::now() + kLapseMargin)) {
       drop_pages(file.inode, hold);
     }
-    batch.push_back(file.inode);
-    if (batch.size() == kMaxRefreshBatchSize) refresh_files(std::exchange(batch, {}), hold);
+    inodes.push_back(file.inode);
   }
-  if (!batch.empty()) refresh_files(std::move(batch), hold);
+  return inodes;
 }
 
 void CacheInvalidator::notify_entry(LeaseKey key, fuse_expire_flags flags, RevocationHold hold) {
@@ -343,23 +360,26 @@ void CacheInvalidator::expire_attributes(InodeId inode, RevocationHold hold) {
 void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
                                      int attempt) {
   start_call();
-  names_.lease_inodes(inodes, [this, inodes, hold,
-                               attempt](const Result<pb::GetInodesReply>& result) mutable {
+  const auto revokes_file = [this, inode = inodes[0],
+                             is_single = inodes.size() == 1 && hold.use_count() > 0] {
+    return is_single && pages_.find_open_file(inode);
+  };
+  const Duration timeout = revokes_file() ? kRevocationRefreshTimeout : client::kCacheLeaseDuration;
+  auto handle_reply = [this, inodes, hold, attempt,
+                       revokes_file](const Result<pb::GetInodesReply>& result) mutable {
     const pb::GetInodesReply& reply = result ? *result : pb::GetInodesReply::default_instance();
-    const bool revokes_file =
-        inodes.size() == 1 && hold.use_count() > 0 && pages_.find_open_file(inodes[0]);
     std::vector<InodeId> unleased_inodes;
-    if (revokes_file && !result && result.error().code == ErrorCode::kTimeout)
+    if (!result && result.error().code == ErrorCode::kTimeout && revokes_file())
       unleased_inodes = inodes;
     for (const pb::Inode& record : reply.inodes()) {
       if (const auto cached = names_.get_cache().find_inode(record.id())) {
         pages_.extend_lease(*cached->record, cached->remaining);
-      } else {
+      } else if (!names_.has_grant(record.id(), kRenewalMargin)) {
         unleased_inodes.push_back(record.id());
       }
     }
     const int max_attempt_count =
-        revokes_file ? kMaxRevocationAttempts : client::NamespaceClient::kMaxLeaseAttempts;
+        revokes_file() ? kMaxRevocationAttempts : client::NamespaceClient::kMaxLeaseAttempts;
     if (!unleased_inodes.empty() && attempt < max_attempt_count && !stop_token_.stop_requested()) {
       retry_refresh(std::move(unleased_inodes), hold, attempt + 1);
     }
@@ -373,7 +393,8 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     const std::lock_guard lock(mutex_);
     if (result) reply_times_[get_shard(inodes[0])] = Clock::now();
     finish_call();
-  });
+  };
+  names_.lease_inodes(inodes, timeout, refresh_cancellation_.get_token(), std::move(handle_reply));
 }
 
 void CacheInvalidator::retry_refresh(std::vector<InodeId> inodes, RevocationHold hold,
@@ -413,8 +434,6 @@ void CacheInvalidator::schedule_file_retry(InodeId inode, int attempt) {
       pages_.extend_lease(*cached->record, cached->remaining);
       page_revocations_.post_record(*cached->record, std::move(hold));
     } else {
-      // Also during a lapse: on a slow link, the next one voids each request that follows a
-      // renewal.
       refresh_files({inode}, std::move(hold), attempt);
     }
     lock.lock();
@@ -457,7 +476,7 @@ void CacheInvalidator::check_open_files() {
         synchronizer_.synchronize_inode(*record, stop_token_);
       });
     }
-    if (remaining >= kRenewalMargin || !is_renewal_due(file, cached.has_value(), delays)) continue;
+    if (remaining >= kRenewalMargin || !is_renewal_due(file, delays)) continue;
     std::unique_lock lock(mutex_);
     if (refreshing_inodes_.size() >= kMaxRefreshingCount ||
         !refreshing_inodes_.insert(file.inode).second)
@@ -473,11 +492,13 @@ void CacheInvalidator::check_open_files() {
   }
 }
 
-bool CacheInvalidator::is_renewal_due(const PageCache::CachedFile& file, bool is_cached,
+bool CacheInvalidator::is_renewal_due(const PageCache::CachedFile& file,
                                       RenewalDelays& delays) const {
   // hide_expiring_size relies on the replies for a file with only read-only handles.
   const bool may_hide_size = file.reader_count > 0 && file.writer_count == 0;
-  if (may_hide_size || (!is_cached && !meta_.awaits_renewal(get_shard(file.inode)))) return true;
+  if (may_hide_size) return true;
+  if (names_.has_grant(file.inode, kRenewalMargin)) return false;
+  if (!meta_.awaits_renewal(get_shard(file.inode))) return true;
   const auto previous = renewal_delays_.find(file.inode);
   RenewalDelay& delay = delays[file.inode];
   if (previous != renewal_delays_.end()) delay = previous->second;

@@ -37,6 +37,7 @@ class CacheInvalidator final : public client::LeaseListener {
   void revoke(std::vector<LeaseKey> keys, std::function<void(size_t)> done) override;
   void forget(const std::vector<LeaseKey>& keys) override;
   void revoke_shard(ShardId shard, std::function<void()> done) override;
+  void handle_lapse(ShardId shard) override;
   void prepare_shard_revocation() override { timeouts_.suspend_grants(); }
 
   AclExpiry& get_acl_expiry() { return acl_expiry_; }
@@ -65,6 +66,9 @@ class CacheInvalidator final : public client::LeaseListener {
   };
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
+  /// Removes from the kernel what it holds of `shard` without a timeout, except for file sizes.
+  /// Returns the shard's active files.
+  std::vector<InodeId> drop_kernel_caches(ShardId shard, const RevocationHold& hold);
   /// Polls `entries` until each has left the kernel, or is being mutated and so gets block_walks.
   void watch_revoked_entries(std::vector<std::weak_ptr<RevokedEntry>> entries);
   /// Completes a revocation without the directory's lock, whose holder may be waiting for the
@@ -95,10 +99,9 @@ class CacheInvalidator final : public client::LeaseListener {
   void drop_expiring_pages(const PageCache::CachedFile& file);
   void hide_expiring_size(const PageCache::CachedFile& file);
   void check_open_files();
-  /// For a file whose lease is short or absent. If the shard's renewals are late, no request can
-  /// change that, so this returns true at growing intervals. Stores the file's state in `delays`.
-  bool is_renewal_due(const PageCache::CachedFile& file, bool is_cached,
-                      RenewalDelays& delays) const;
+  /// For a file whose lease is short or absent. If the shard's renewals are late, a request helps
+  /// only without a grant, and is due at growing intervals. Stores the file's state in `delays`.
+  bool is_renewal_due(const PageCache::CachedFile& file, RenewalDelays& delays) const;
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
 
@@ -111,6 +114,7 @@ class CacheInvalidator final : public client::LeaseListener {
   LateReplies& late_replies_;
   rpc::Runtime& timers_;
   const std::stop_token stop_token_;
+  std::stop_source refresh_cancellation_;
   std::mutex mutex_;
   std::condition_variable call_finished_;
   size_t call_count_ = 0;

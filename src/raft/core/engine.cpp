@@ -390,12 +390,23 @@ void Engine::leave_stalled_leaderships() {
   }
 }
 
+bool Engine::detect_lasting_slowness() {
+  if (stalls_.get_recurring_percent() < kMinSlowPercent && !has_slow_link_) {
+    slowness_start_time_.reset();
+    return false;
+  }
+  const TimePoint start_time = slowness_start_time_.value_or(context_.now);
+  slowness_start_time_ = start_time;
+  return !get_handover_delay_ || context_.now - start_time >= get_handover_delay_();
+}
+
 void Engine::start_handovers() {
+  const bool is_slow = detect_lasting_slowness();
   for (auto& [group, slot] : slots_) {
     const Replica& replica = slot.driver->get_replica();
     if (!replica.is_leader()) continue;
     if (!context_.is_stopping && replica.is_own_voter()) {
-      if (stalls_.get_recurring_percent() < kMinSlowPercent && !has_slow_link_) continue;
+      if (!is_slow) continue;
       const auto faster_count = std::ranges::count_if(
           replica.list_transfer_candidates(),
           [&](NodeId peer) { return is_slower_than(peer) && !replica.has_apply_backlog(peer); });

@@ -27,6 +27,10 @@ class Engine {
     election_guard_.set_seen_entry_lookup(std::move(lookup));
   }
   /// `provider` must outlive the Engine. Its requests come from take_witness_requests().
+  /// See HostOptions::get_handover_delay.
+  void set_handover_delay_lookup(std::function<Duration()> lookup) {
+    get_handover_delay_ = std::move(lookup);
+  }
   void set_witness_provider(WitnessProvider* provider) { context_.witness_provider = provider; }
   /// Begins the verification of the disk. Call it once all replicas are restored.
   void start();
@@ -107,6 +111,8 @@ class Engine {
   bool is_healthy(const PeerTable::Peer& peer) const;
   void check_links();
   void leave_stalled_leaderships();
+  /// Returns whether this node has stalled, or had a slow link, throughout the handover delay.
+  bool detect_lasting_slowness();
   void start_handovers();
   void rebalance_leaders();
   uint64_t get_first_retained_file(size_t file_count) const;
@@ -127,6 +133,8 @@ class Engine {
   StallMeter stalls_;  ///< Late ticks and slow log writes.
   bool has_slow_link_ = false;
   TimePoint next_link_check_time_;
+  std::optional<TimePoint> slowness_start_time_;
+  std::function<Duration()> get_handover_delay_;
   std::optional<TimePoint> write_start_time_;
   uint64_t last_file_;
   bool has_unverified_replicas_ = false;

@@ -63,6 +63,7 @@ Result<StoredNode> EngineRunner::recover() {
                                              std::mt19937_64(generate_random_id()), Clock::now()},
                                      stored, options_.advertised_address, log_->get_last_file());
   engine_->set_seen_entry_lookup(options_.find_seen_entry);
+  engine_->set_handover_delay_lookup(options_.get_handover_delay);
   engine_->set_witness_provider(options_.witness_provider);
   return stored;
 }

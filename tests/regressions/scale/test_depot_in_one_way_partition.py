@@ -6,13 +6,12 @@ import pytest
 
 from partitions import (end_partitions, enter_network_namespace, get_source_address,
                         restart_with_source_address, start_partition)
-from support import known_bug, make_depot_option, run_command
+from support import make_depot_option, run_command
 
 DEPOT, PARTITION_COUNT = "ssd-3", 8
 
 
 @pytest.mark.scale
-@known_bug("NS2", is_race=True)
 @pytest.mark.parametrize("is_one_way", [pytest.param(True, id="one_way"),
                                         pytest.param(False, id="control_both_ways")])
 def test_depot_stays_up(cluster, is_one_way):

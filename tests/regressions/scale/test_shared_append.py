@@ -10,7 +10,7 @@ import pytest
 
 from many_mounts import (count_events, create_cluster, limit_cpu_share, list_role_processes,
                          run_simultaneously)
-from support import check_precondition, known_bug, run_workers
+from support import check_precondition, run_workers
 
 RECORD_SIZE = 256
 MAX_MESSAGES_PER_APPEND = 20
@@ -83,16 +83,15 @@ def test_messages_per_append_do_not_grow_with_mounts(cluster, is_shared, access_
 
 
 @pytest.mark.scale
-@known_bug("SC1", is_race=True)
 @pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_files"),
                                        pytest.param(False, id="control_own_files")])
 def test_overloaded_leader_causes_no_retry_storm(cluster, is_shared):
-    """A leader with a fifth of a core receives no more requests, and marks no depot down."""
+    """A leader with a fifth of a core receives no more requests, and sees no failure."""
     create_cluster(cluster, 200, "--meta-shards=1")
     with limit_cpu_share(cluster, list_role_processes(cluster, "meta"), competitor_count=4):
         result = measure_appends(cluster, 200, 2, is_shared)
     assert result["messages_per_append"] <= MAX_MESSAGES_PER_APPEND, result
-    assert result["depots_down"] == 0, result
+    assert result["depots_down"] == result["elections"] == result["relayed"] == 0, result
 
 
 @pytest.mark.scale

@@ -201,6 +201,26 @@ TEST(HeldLeasesTest, RefusesListingThatPrecedesOwnEntryChange) {
   EXPECT_FALSE(receipt->accept(listing));
 }
 
+TEST(HeldLeasesTest, RenewalEndsALapseButNoNewTerm) {
+  const auto leases = std::make_shared<client::HeldLeases>(0);
+  TimePoint now(1h);
+  pb::MetaReply reply;
+  client::append_lease_key({5}, *reply.mutable_granted());
+  const client::Lease lease =
+      leases->make_receipt(leases->mark_request(now), reply)->accept({5}).value();
+  leases->renew_leases(now);
+  EXPECT_TRUE(leases->detect_lapse(now += 2s));
+  EXPECT_EQ(leases->get_remaining(lease, now), 0s);
+  EXPECT_FALSE(leases->has_ended(lease, now));
+  leases->renew_leases(now);
+  EXPECT_EQ(leases->get_remaining(lease, now), client::kCacheLeaseDuration);
+
+  leases->restart(2);
+  leases->renew_leases(now);
+  EXPECT_EQ(leases->get_remaining(lease, now), 0s);
+  EXPECT_TRUE(leases->has_ended(lease, now));
+}
+
 TEST(HeldLeasesTest, EvictionsRefuseTheirOwnKeysButFewOthersInConcurrentReply) {
   constexpr InodeId kKeyCount = 1000;
   const auto leases = std::make_shared<client::HeldLeases>(0);
@@ -356,6 +376,27 @@ TEST_F(LeaseTableTest, TwoThousandSessionsShareKeysWithoutEvictions) {
   EXPECT_TRUE(*is_acknowledged);
 }
 
+TEST_F(LeaseTableTest, TwoThousandSessionsShareRecordsAndEntriesOf100000Files) {
+  constexpr SessionId kFirstSession = 10;
+  constexpr SessionId kEndSession = kFirstSession + 2000;
+  for (SessionId session = kFirstSession; session < kEndSession; ++session) {
+    table_.add_session(session, false);
+    ASSERT_TRUE(grant_lease(session));
+  }
+  // One session of each word makes a HolderSet as large as all sessions do.
+  const auto grant_keys = [&](SessionId first_session, SessionId step) {
+    for (InodeId inode = 10; inode < 200'010; ++inode) {
+      for (SessionId session = first_session; session < kEndSession; session += step)
+        ASSERT_TRUE(table_.grant_lease(session, {inode}, index_, now_));
+    }
+  };
+  grant_keys(kFirstSession, 48);
+  advance_time(client::kMaxGrantAge * 11 / 10);
+  grant_keys(kFirstSession + 1, 2000);
+  advance_time(50ms);
+  EXPECT_EQ(send_heartbeat(kFirstSession).revoked_size(), 0);
+}
+
 TEST_F(LeaseTableTest, NewSessionInheritsNoGrantOfAnEndedOne) {
   constexpr SessionId kSuccessor = 3;
   ASSERT_TRUE(grant_lease(kReader));
@@ -467,15 +508,18 @@ class CoherenceSimulation {
     client.leases->fill_heartbeat(heartbeat);
     send_message([this, &client, heartbeat, send_time = now_] {
       table_.record_heartbeat(heartbeat, true, now_, [this, &client, heartbeat, send_time] {
+        // A long hold renews again when it ends.
+        const TimePoint start_time = client.session % 2 == 0 ? now_ : send_time;
+        table_.renew_leases(client.session, start_time);
         pb::SessionUpdate update;
         table_.fill_update(heartbeat, update);
         send_message(
-            [this, &client, update, send_time] { apply_update(client, update, send_time); });
+            [this, &client, update, start_time] { apply_update(client, update, start_time); });
       });
     });
   }
 
-  void apply_update(Client& client, const pb::SessionUpdate& update, TimePoint send_time) {
+  void apply_update(Client& client, const pb::SessionUpdate& update, TimePoint start_time) {
     client::HeldLeases::Ticket ticket;
     const std::vector<LeaseKey> keys = client.leases->record_revocations(update, ticket);
     for (const LeaseKey& key : keys) {
@@ -484,7 +528,7 @@ class CoherenceSimulation {
       ++ticket.revocation;
     }
     client.leases->detect_lapse(now_);
-    client.leases->renew_leases(send_time);
+    client.leases->renew_leases(start_time);
   }
 
   void send_request(Client& client, InodeId inode, bool is_change) {

@@ -94,6 +94,23 @@ TEST_F(RevocationRoundTest, ChangeDuringARoundWaitsForTheNextRound) {
   EXPECT_EQ(received_counts_[3], 2);
 }
 
+TEST_F(RevocationRoundTest, LargeRoundIsFollowedByAPauseOfItsDuration) {
+  add_holders(kPausedRoundSizeFactor * kMinRoundSize + 1);
+  const auto first = commit_write(1);
+  exchange_with_all();
+  const auto second = commit_write(1);
+  table_.tick(now_ += 200ms);
+  exchange_with_all();
+  EXPECT_TRUE(*first);
+  table_.tick(now_ += 190ms);
+  EXPECT_EQ(exchange_revocations(2), 0);
+  EXPECT_FALSE(*second);
+  table_.tick(now_ += 10ms);
+  exchange_with_all();
+  exchange_with_all();
+  EXPECT_TRUE(*second);
+}
+
 TEST_F(RevocationRoundTest, SuccessiveChangesAreRevokedAtOnce) {
   add_holders(kMinRoundSize + 1);
   for (int count = 0; count < 3; ++count) {

@@ -113,7 +113,8 @@ class CommandMount final : public ModelClient, client::LeaseListener {
       const LeaseKey& key = keys[index];
       if (key.name.empty() && (key.inode == kRootInode || is_open(key.inode))) {
         // As a mount does for an open file or directory.
-        names_.lease_inodes({&key.inode, 1}, [done, index](const auto&) { done(index); });
+        names_.lease_inodes({&key.inode, 1}, client::kCacheLeaseDuration, {},
+                            [done, index](const auto&) { done(index); });
       } else {
         done(index);
       }

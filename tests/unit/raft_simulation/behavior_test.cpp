@@ -299,6 +299,22 @@ TEST_P(StutterTest, NodeBehindASlowLinkLeadsNothingUntilItRecovers) {
   EXPECT_EQ(count_led_groups(1), 1U);
 }
 
+TEST_P(StutterTest, OnlySlownessBeyondTheHandoverDelayCausesAnElection) {
+  start_cluster();
+  const NodeId leader = simulator.find_lease_holder(0);
+  simulator.get_nodes().at(leader).engine->set_handover_delay_lookup([] { return 20s; });
+  for (int count = 0; count < 2; ++count) {
+    run_stutter({leader}, 12s);
+    simulator.run_for(10s);
+  }
+  EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
+  simulator.conditions.additional_send_delays[leader] = 100ms;
+  simulator.run_for(18s);
+  EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
+  simulator.run_for(7s);
+  EXPECT_FALSE(get_replica(leader, 0).is_leader());
+}
+
 TEST_P(StutterTest, SlowLinkThatDeliversTooFewSamplesIsStillAnnounced) {
   start_cluster();
   simulator.conditions.additional_send_delays[3] = 200ms;
