@@ -10,9 +10,8 @@ constexpr size_t kMaxPendingBatchCount = 3;
 constexpr uint64_t kMaxBatchBytes = 40 * kMiB;
 /// Short, because the shard plans an unreadable file again and the worker has other files to copy.
 constexpr Duration kReadRetryTimeout = 2s;
-// What a request, and the metadata of a range, count against the pace.
+/// What a request counts against the pace.
 constexpr uint64_t kReadCostBytes = 16 * kKiB;
-constexpr uint64_t kPieceCostBytes = 2 * kKiB;
 
 /// Appends bytes [offset, offset + length) of `buffers` to `output`.
 void append_slices(const BufferList& buffers, uint64_t offset, uint64_t length,
@@ -85,8 +84,7 @@ void SourceStream::send_requests() {
     std::vector<client::SegmentRead>& requests = pending_batches_.emplace_back();
     const ReadBatch& batch = batches_[index];
     for (const ReadBatch::Read& read : batch.reads) {
-      acquire_tokens_(read.length + kReadCostBytes +
-                      kPieceCostBytes * batch.pieces.size() / batch.reads.size());
+      acquire_tokens_(read.length + kReadCostBytes);
       requests.emplace_back(depots_, sources_.at(read.segment).segment, read.offset, read.length,
                             claim_.priority);
       yield_to_foreground();

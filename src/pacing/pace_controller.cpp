@@ -25,7 +25,7 @@ constexpr int kMinUnusedIntervalCount = 3;
 constexpr double kTargetShare = 0.75;
 /// The same for a percentile that a lower rate did not help.
 constexpr double kToleratedShare = 2;
-constexpr int kToleranceWindowCount = 300;
+constexpr int kToleranceWindowCount = 120;
 
 // A recent slowdown must exceed its threshold by this many standard errors for a probe.
 constexpr double kProbeZScore = 1.25;
@@ -33,16 +33,17 @@ constexpr double kUrgentProbeZScore = 5;
 // A slowdown above the threshold must exceed zero by this many to lower the limit, or to hold it.
 constexpr double kDecreaseZScore = 3;
 constexpr double kRecentHoldZScore = 2;
-constexpr double kPairedHoldZScore = 1;
+constexpr double kPairedHoldZScore = 1.2;
 /// For a decrease, it must also exceed the threshold by this many.
 constexpr double kExcessZScore = 1.5;
 
 constexpr double kMinDecreaseFactor = 0.3;
-constexpr double kMaxDecreaseFactor = 0.75;
-/// The nth increase since a decrease is n times this, so that the limit stays near a rate that was
-/// almost right, and soon leaves one that is outdated.
-constexpr double kIncreaseStep = 0.003;
-constexpr int kMaxIncreaseCount = 15;
+constexpr double kMaxDecreaseFactor = 0.6;
+/// Each increase exceeds the last by this, so that the limit stays near a rate that was almost
+/// right, and soon leaves one that is outdated.
+constexpr double kIncreaseStep = 0.004;
+constexpr double kIncreaseAfterDecrease = 0.02;
+constexpr double kMaxIncrease = 0.06;
 /// A limit far above the used rate is untested, and does not grow.
 constexpr double kMaxHeadroom = 2;
 
@@ -58,6 +59,14 @@ int get_delay_interval_count(const PaceController::Conditions& conditions) {
 /// Returns the duration of a probe over that of a window.
 double get_probe_length(const PaceController::Conditions& conditions) {
   return 1 + static_cast<double>(get_delay_interval_count(conditions)) / kWindowIntervalCount;
+}
+
+bool is_harmed(std::optional<LatencySignal::Estimate> estimate, double threshold, double z_score) {
+  return estimate && estimate->slowdown > threshold && estimate->get_z_score(0) > z_score;
+}
+
+bool is_harmed_in_pairs(const LatencySignal& signal, double threshold) {
+  return is_harmed(signal.estimate_paired_slowdown(threshold), threshold, kPairedHoldZScore);
 }
 
 auto list_percentiles(auto& classes) {
@@ -166,10 +175,11 @@ bool PaceController::decrease_limit(double used_rate) {
   if (slowdown.get_z_score(std::log1p(conditions_.slowdown * kToleratedShare)) < 1) {
     decrease_ = {cause, used_rate, limit_};
   }
-  const double factor = std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown);
+  const double factor =
+      std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown - slowdown.standard_error);
   set_limit(std::min(limit_, used_rate) *
             std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor));
-  increase_count_ = 0;
+  increase_ = kIncreaseAfterDecrease;
   probe_debt_ = std::max(0.0, probe_debt_ - 1);
   return true;
 }
@@ -185,28 +195,30 @@ void PaceController::review_decrease(double used_rate) {
            std::expm1(pair) >= required_factor * std::expm1(percentile.pair_before_decrease);
   };
   if (!is_unimproved(*decrease->cause)) return;
-  for (Percentile& percentile : list_percentiles(classes_)) {
-    if (is_unimproved(percentile)) percentile.tolerance_end = window_count_ + kToleranceWindowCount;
+  for (RequestClass& request_class : classes_ | std::views::values) {
+    if (std::ranges::none_of(request_class.percentiles, is_unimproved)) continue;
+    for (Percentile& percentile : request_class.percentiles) {
+      percentile.tolerance_end = window_count_ + kToleranceWindowCount;
+    }
   }
   set_limit(decrease->limit);
+  increase_ = kInitialIncrease;
 }
 
 void PaceController::increase_limit(double used_rate) {
   if (limit_ > kMaxHeadroom * used_rate) return;
   for (const Percentile& percentile : list_percentiles(classes_)) {
     const double threshold = get_threshold(percentile);
-    const auto is_harmed = [&](std::optional<LatencySignal::Estimate> estimate, double z_score) {
-      return estimate && estimate->slowdown > threshold && estimate->get_z_score(0) > z_score;
-    };
     const auto recent = percentile.signal.estimate_recent_slowdown();
     if (!recent || recent->get_z_score(threshold) < -kRecentHoldZScore) continue;
-    if (is_harmed(recent, kRecentHoldZScore) ||
-        is_harmed(percentile.signal.estimate_paired_slowdown(threshold), kPairedHoldZScore)) {
+    if (is_harmed(recent, threshold, kRecentHoldZScore) ||
+        is_harmed_in_pairs(percentile.signal, threshold)) {
+      increase_ /= 2;
       return;
     }
   }
-  increase_count_ = std::min(increase_count_ + 1, kMaxIncreaseCount);
-  limit_ = std::min(limit_ * (1 + kIncreaseStep * increase_count_), kMaxLimit);
+  if (increase_ < kMaxIncrease) increase_ += kIncreaseStep;
+  limit_ *= 1 + increase_;
 }
 
 void PaceController::schedule_probe() {
@@ -216,7 +228,9 @@ void PaceController::schedule_probe() {
     if (const auto estimate = signal.estimate_recent_slowdown()) {
       z_score = std::max(z_score, estimate->get_z_score(get_threshold(percentile)));
     }
-    if (signal.needs_reference()) z_score = std::max(z_score, kProbeZScore);
+    if (signal.needs_reference() || is_harmed_in_pairs(signal, get_threshold(percentile))) {
+      z_score = std::max(z_score, kProbeZScore);
+    }
   }
   const bool is_due = ++unprobed_window_count_ * kMinProbeShare >= get_probe_length(conditions_);
   const bool is_suspect = z_score >= kProbeZScore && probe_debt_ + 1 <= kMaxProbeDebt &&

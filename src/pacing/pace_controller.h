@@ -18,8 +18,7 @@ class PaceController {
   static constexpr Duration kInterval = 200ms;
   static constexpr double kProbeRate = 4e6;  ///< Like all rates here, in bytes a second.
   static constexpr double kMinLimit = 8e6;
-  /// The initial limit. Unlike no limit, it makes migrators transfer in small steps.
-  static constexpr double kMaxLimit = 10e9;
+  static constexpr double kInitialLimit = 80e6;
 
   struct Conditions {
     double used_rate = 0;  ///< Of a typical busy migrator.
@@ -38,6 +37,7 @@ class PaceController {
 
  private:
   static constexpr std::array kQuantiles{0.9, 0.99};
+  static constexpr double kInitialIncrease = 0.25;  ///< Of the limit, in one window.
 
   struct Percentile {
     LatencySignal signal;
@@ -81,9 +81,9 @@ class PaceController {
   int64_t window_count_ = 0;
   double used_rate_sum_ = 0;  // Of the open window.
 
-  double limit_ = kMaxLimit;
+  double limit_ = kInitialLimit;
   std::optional<Decrease> decrease_;
-  int increase_count_ = 0;  // Since the last decrease.
+  double increase_ = kInitialIncrease;
 
   bool is_probing_ = false;
   double probe_debt_ = 0;          // In probes; loaded time pays it off.
