@@ -16,7 +16,8 @@ from bench.jobs import Call, get_time
 from bench.site.connections import Connection, call_agents
 from bench.site.options import POLICIES
 from bench.site.pool import write_calls
-from bench.site.ratios import Window, compare_uninterrupted, compare_windows, group_calls
+from bench.site.ratios import (Window, compare_uninterrupted, compare_windows,
+                               compute_committed_rate, group_calls)
 from harness.cluster import BIN_DIRECTORY, Json, run_exnode, run_exnode_json
 
 # Calls a second at --load 1. The rates are equal, as the rarest class sets the length of a run.
@@ -218,18 +219,20 @@ class Coordinator:
             with (self.create_data_set(self.options.mebibytes, has_jobs=True) as directory,
                   self.record_counters(self.cycles)):
                 self.record_cycles(directory)
+        committed_bytes = self.cycles["swapped_bytes"]
         if self.options.calls_output:
-            write_calls(self.options.calls_output, self.calls, self.windows)
+            write_calls(self.options.calls_output, self.calls, self.windows, committed_bytes)
         running, paused = ({key: value / counters["seconds"] for key, value in counters.items()}
                            for counters in (self.running, self.paused))
         source, target = POLICIES[self.options.source], POLICIES[self.options.target]
         # Depots also append at migration priority to code the jobs' own writes.
         key = f"{target.tier}_appended_bytes"
         rate = max((running[key] - paused[key]) / target.expansion, 1)
-        return {**compare_windows(group_calls(self.calls, self.windows)), "mb_per_s": rate / 1e6,
+        return {**compare_windows(group_calls(self.calls, self.windows)),
+                "mb_per_s": compute_committed_rate(self.windows, committed_bytes),
+                "copied_mb_per_s": rate / 1e6,
                 "cpu_s_per_gb": (running["cpu_seconds"] - paused["cpu_seconds"]) / rate * 1e9,
                 "abandoned_segment_count": self.cycles["abandoned_count"],
-                "committed_share": self.cycles["swapped_bytes"] / self.cycles["copied_bytes"],
                 "paused_core_count": paused["cpu_seconds"],
                 "paused_mb_per_s": paused["appended_bytes"] / target.expansion / 1e6,
                 "deferred_deletion_share": paused["freed_bytes"] / source.expansion / rate,
@@ -282,7 +285,7 @@ class Coordinator:
         if "windows" in self.options.steps:
             result["windows"] = self.measure_windows()
             mebibytes = min(mebibytes,
-                            max(result["windows"]["mb_per_s"] * UNINTERRUPTED_SECONDS, 1024))
+                            max(result["windows"]["copied_mb_per_s"] * UNINTERRUPTED_SECONDS, 1024))
         if "uninterrupted" in self.options.steps:
             result["uninterrupted"] = self.measure_uninterrupted(mebibytes)
         return {**result, "verified_bytes": self.verified_bytes}

@@ -14,7 +14,7 @@ POLICIES = {"mirror": Policy("ssd", 3), "capacity": Policy("capacity", 1.5),
             "archive": Policy("archive", 1.4)}
 STEPS = ["alone", "windows", "uninterrupted"]
 # The values without and with --quick.
-DEFAULTS = {"steps": (STEPS, ["windows"]), "samples": (20000, 2000), "window_seconds": (10.5, 3),
+DEFAULTS = {"steps": (STEPS, ["windows"]), "samples": (20000, 2000), "window_seconds": (4, 3),
             "mebibytes": (12288, 3072),
             # The p99 of `stat` doubles about 40 s after the jobs start, which would void a run.
             "warm_up_seconds": (45, 3)}

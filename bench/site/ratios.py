@@ -130,6 +130,12 @@ def compare_windows(cycles: list[Cycle]) -> Json:
             **compare_longest_calls(cycles)}
 
 
+def compute_committed_rate(windows: Iterable[Window], committed_bytes: float) -> float:
+    """Return MB/s while the job was not paused. The copies that a pause discards do not count."""
+    return committed_bytes / 1e6 / sum(window.end_time - window.start_time for window in windows
+                                       if window.phase in ("starting", "running"))
+
+
 def compare_uninterrupted(cycle: Cycle) -> Json:
     """Compare with the slower of the two idle windows, whose files are on different tiers."""
     def get_phase_cost(phase: str, name: str) -> float:

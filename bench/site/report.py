@@ -13,17 +13,16 @@ CLASS_FORMAT = ("{name:10} {paused_p50_ms:7.2f}/{paused_ms:<7.2f} {running_p50_m
 LONGEST_FORMAT = "longest call {longest_ms:.0f} ms, idle {idle_longest_ms:.0f} ms"
 RATIO_FORMAT = ("{ratio:.2f}x [{interval[0]:.2f}-{interval[1]:.2f}], {worst_class} "
                 "{added_ms:+.2f} ms; control {control:.2f}; " + LONGEST_FORMAT)
-POOLED_FORMAT = "In {cycle_count} windows: " + RATIO_FORMAT
+POOLED_FORMAT = "In {cycle_count} windows: {mb_per_s:.0f} MB/s committed at " + RATIO_FORMAT
 STEP_FORMATS = {
-    "windows": "In {cycle_count} windows: {mb_per_s:.0f} MB/s at " + RATIO_FORMAT
-               + "; {cpu_s_per_gb:.1f} CPU s/GB\n"
-               "{committed_share:.0%} of the copied bytes were committed, as a pause ends the "
+    "windows": POOLED_FORMAT + "; {cpu_s_per_gb:.1f} CPU s/GB\n"
+               "{copied_mb_per_s:.0f} MB/s were copied, but a pause discards the "
                "current copies; {abandoned_segment_count:.0f} segments resent\n"
                "While paused: {paused_core_count:.1f} cores, {paused_mb_per_s:.0f} MB/s of "
                "background writes, {deferred_deletion_share:.0%} of the deletion, "
                "{depot_reads_per_read:.1f} depot reads for each read",
-    "uninterrupted": "Uninterrupted: {mb_per_s:.0f} MB/s for {seconds:.0f} s at {ratio:.2f}x "
-                     "(unpaired); " + LONGEST_FORMAT,
+    "uninterrupted": "Uninterrupted: {mb_per_s:.0f} MB/s committed for {seconds:.0f} s at "
+                     "{ratio:.2f}x (unpaired); " + LONGEST_FORMAT,
     "alone": "Without jobs: {mb_per_s:.0f} MB/s for {seconds:.0f} s; {cpu_s_per_gb:.1f} CPU s/GB"}
 
 

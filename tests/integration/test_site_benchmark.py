@@ -7,7 +7,7 @@ import pytest
 from bench.jobs import Call
 from bench.site.critical_path import CriticalPaths
 from bench.site.emulation import Host, assign_tier_cores, divide_cores, format_core_mask
-from bench.site.pool import read_cycles, write_calls
+from bench.site.pool import read_committed_rate, read_cycles, write_calls
 from bench.site.ratios import Window, compare_uninterrupted, compare_windows, group_calls
 from bench.site.report import list_void_reasons
 
@@ -104,9 +104,18 @@ def test_core_mask_has_words_of_32_bits():
 
 def test_pooled_runs_keep_their_own_windows(tmp_path):
     for latency in 1, 2:
-        write_calls(tmp_path / "calls", [Call("read", 5, latency, 0)], [Window(0, "running", 4, 6)])
+        write_calls(tmp_path / "calls", [Call("read", 5, latency, 0)], [Window(0, "running", 4, 6)],
+                    committed_bytes=0)
     assert read_cycles(tmp_path / "calls") == [{("running", "read"): [1000]},
                                                {("running", "read"): [2000]}]
+
+
+def test_pooled_rate_counts_committed_bytes_from_the_resume_to_the_pause(tmp_path):
+    windows = [Window(0, "before", 0, 1), Window(0, "starting", 1, 2), Window(0, "running", 2, 5),
+               Window(0, "draining", 5, 9)]
+    for committed_bytes in 100e6, 300e6:
+        write_calls(tmp_path / "calls", [], windows, committed_bytes)
+    assert read_committed_rate(tmp_path / "calls") == 50
 
 
 def test_critical_path_follows_packets_and_the_disk():
