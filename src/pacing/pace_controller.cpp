@@ -134,7 +134,6 @@ void PaceController::finish_window() {
   }
   if (!is_loaded_) {
     unprobed_window_count_ = 0;
-    decrease_.reset();
     if (std::exchange(is_probing_, false)) {
       is_loaded_ = true;
       unused_interval_count_ = -get_delay_interval_count(conditions_);
@@ -162,8 +161,9 @@ bool PaceController::decrease_limit(double used_rate) {
     const auto estimate = percentile.signal.estimate_paired_slowdown(threshold);
     if (!estimate || estimate->get_z_score(threshold) < kExcessZScore ||
         estimate->get_z_score(0) <= max_z_score ||
-        percentile.signal.get_last_pair().value_or(0) <= threshold)
+        percentile.signal.get_last_pair().value_or(0) <= threshold) {
       continue;
+    }
     cause = &percentile;
     slowdown = *estimate;
     max_z_score = estimate->get_z_score(0);
