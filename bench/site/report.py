@@ -14,13 +14,15 @@ LONGEST_FORMAT = "longest call {longest_ms:.0f} ms, idle {idle_longest_ms:.0f} m
 RATIO_FORMAT = ("{ratio:.2f}x [{interval[0]:.2f}-{interval[1]:.2f}], {worst_class} "
                 "{added_ms:+.2f} ms; control {control:.2f}; " + LONGEST_FORMAT)
 POOLED_FORMAT = "In {cycle_count} windows: {mb_per_s:.0f} MB/s committed at " + RATIO_FORMAT
+WINDOWS_FORMAT = POOLED_FORMAT + (
+    "; {cpu_s_per_gb:.1f} CPU s/GB\n"
+    "{copied_mb_per_s:.0f} MB/s were copied, but a pause discards the "
+    "current copies; {abandoned_segment_count:.0f} segments resent\n"
+    "While paused: {paused_core_count:.1f} cores, {paused_mb_per_s:.0f} MB/s of "
+    "background writes, {deferred_deletion_share:.0%} of the deletion, "
+    "{depot_reads_per_read:.1f} depot reads for each read")
 STEP_FORMATS = {
-    "windows": POOLED_FORMAT + "; {cpu_s_per_gb:.1f} CPU s/GB\n"
-               "{copied_mb_per_s:.0f} MB/s were copied, but a pause discards the "
-               "current copies; {abandoned_segment_count:.0f} segments resent\n"
-               "While paused: {paused_core_count:.1f} cores, {paused_mb_per_s:.0f} MB/s of "
-               "background writes, {deferred_deletion_share:.0%} of the deletion, "
-               "{depot_reads_per_read:.1f} depot reads for each read",
+    "windows": WINDOWS_FORMAT,
     "uninterrupted": "Uninterrupted: {mb_per_s:.0f} MB/s committed for {seconds:.0f} s at "
                      "{ratio:.2f}x (unpaired); " + LONGEST_FORMAT,
     "alone": "Without jobs: {mb_per_s:.0f} MB/s for {seconds:.0f} s; {cpu_s_per_gb:.1f} CPU s/GB"}
