@@ -57,17 +57,20 @@ class Workload:
                           max_file_bytes=0,
                           seed=secrets.randbits(48) if seed is None else seed)
 
-    def provide_small_files(self, file_count: int, max_file_bytes: int, directory: Path) -> None:
+    def provide_small_files(self, file_count: int, max_file_bytes: int, directory: Path,
+                            **options: object) -> None:
         """Write the data set through all roots, unless an earlier call has left it in place.
 
-        `directory` keeps its seed and the files' attributes.
+        `directory` keeps its seed and the files' attributes. `options` are further members of
+        DataSetOptions in workload/data_set.h.
         """
         seed_path = directory / "seed"
         if not seed_path.exists():
             seed_path.write_text(str(secrets.randbits(48)))
         self.send_command("write", roots=[str(root) for root in self.roots], file_count=file_count,
                           total_bytes=0, is_heavy_tailed=False, max_file_bytes=max_file_bytes,
-                          seed=int(seed_path.read_text()), status_path=str(directory / "statuses"))
+                          seed=int(seed_path.read_text()), status_path=str(directory / "statuses"),
+                          **options)
 
     def start_jobs(self, rates: dict[str, float] = DEFAULT_RATES) -> None:
         self.send_command("start", rates=rates)

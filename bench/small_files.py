@@ -25,6 +25,8 @@ from harness.cluster import BIN_DIRECTORY, Cluster, Json, fetch_metrics, wait_un
 MAX_FILE_BYTES = 16384
 # Calls a second. A `rename` is two renames, and a `list` is `ls -l` of 1,000 files.
 USER_RATES = {"stat": 200.0, "chmod": 200.0, "rename": 200.0, "create": 200.0, "list": 20.0}
+# The classes that `--mix wide` adds: 4 KiB reads, and 4 KiB writes with fsync.
+DATA_RATES = {"read": 200.0, "rewrite": 50.0, "append": 50.0}
 STEPS = ["measure", "verify"]
 DRAIN_SECONDS = 3  # Old copies have a grace period of 0.5 s, and a depot renews every second.
 MIGRATION_TIMEOUT_SECONDS = 3600
@@ -38,18 +40,25 @@ class Migrations:
         self.cluster = cluster
         self.root = root
         # A data set from an earlier run may have either policy.
-        exnode = cluster.query_json("show", root / "d0/f0")
+        exnode = cluster.query_json("show", next(path for path in root.rglob("f*")))
         self.policies = itertools.cycle(["capacity", "archive"])
         if exnode["policy"] == "capacity":
             next(self.policies)
         self.digit_positions = itertools.cycle(range(3))
         self.has_explicit_policies = bool(exnode["explicit"])
+        self.trees = iter(sorted(root.glob("tree*")))
 
     def run_job(self) -> int:
-        result = self.cluster.query_json("migrate", self.root, "--policy", next(self.policies),
-                                         "--recursive", "--wait", timeout=MIGRATION_TIMEOUT_SECONDS)
+        return self.migrate_directory(self.root, next(self.policies))
+
+    def run_tree_job(self) -> int:
+        return self.migrate_directory(next(self.trees), "capacity")
+
+    def migrate_directory(self, directory: Path, policy: str) -> int:
+        result = self.cluster.run_exnode("migrate", directory, "--policy", policy, "--recursive",
+                                         "--wait", "--json", timeout=MIGRATION_TIMEOUT_SECONDS)
         self.has_explicit_policies = True
-        return int(result["files"])
+        return int(json.loads(result.stdout)["files"])
 
     def unset_policies(self) -> None:
         """Let rules move the files again, if a job has excluded them."""
@@ -84,8 +93,10 @@ class Migrations:
 # `half-rule` is last, because it leaves segments that a rule no longer moves as a whole.
 CASES = {"age-rule": Migrations.run_age_rule, "job": Migrations.run_job,
          "alone": Migrations.run_job, "half-rule": Migrations.run_half_rule}
-# Changes the cluster's settings for all later cases and runs, so it runs only on request.
-OPTIONAL_CASES = {"small-cache": Migrations.run_job}
+# `small-cache` changes the cluster's settings for all later cases and runs. The other two move
+# each tree of an uneven --layout once, from its mirrors, so they must come first.
+OPTIONAL_CASES = {"small-cache": Migrations.run_job, "trees": Migrations.run_tree_job,
+                  "trees-alone": Migrations.run_tree_job}
 
 
 def count_copy_seconds(processes: list[Json]) -> Counter[str]:
@@ -127,7 +138,7 @@ class Recorder:
         file_count = 0
         self.cpu_seconds -= get_cpu_seconds(self.processes)
         with self.record_window("running") as start_time:
-            while get_time() < start_time + self.window_seconds:
+            while file_count == 0 or get_time() < start_time + self.window_seconds:
                 file_count += self.migrate()
         self.cpu_seconds += get_cpu_seconds(self.processes)
         rate = round(file_count / (self.windows[-1].end_time - start_time))
@@ -150,13 +161,14 @@ def measure_case(cluster: Cluster, workload: Workload, migrations: Migrations, c
     if case == "small-cache":
         limit_store_cache(cluster, arguments.files)
     recorder = Recorder(cluster, lambda: (CASES | OPTIONAL_CASES)[case](migrations),
-                        arguments.window_seconds)
-    if case == "alone":
-        recorder.record_cycle(0)
+                        0 if case.startswith("trees") else arguments.window_seconds)
+    if case.endswith("alone"):
+        for _ in range(1 if case == "alone" else arguments.cycles):
+            recorder.record_cycle(0)
         return recorder.summarize_rates()
     if case.endswith("rule"):
         migrations.unset_policies()
-    start_users(workload, arguments.load)
+    start_users(workload, arguments)
     time.sleep(DRAIN_SECONDS)
     for _ in range(arguments.cycles):
         recorder.record_cycle(arguments.window_seconds)
@@ -173,8 +185,14 @@ def limit_store_cache(cluster: Cluster, file_count: int) -> None:
         cluster.add_setting(names, f'cache_size = "{cache_mib}MiB"')
 
 
-def start_users(workload: Workload, load: float) -> None:
-    workload.start_jobs({name: rate * load for name, rate in USER_RATES.items()})
+def set_slowdown(cluster: Cluster, percent: int) -> None:
+    names = [depot["name"] for depot in cluster.list_processes(role="depot")]
+    cluster.add_setting(names, f"foreground_slowdown_percent = {percent}")
+
+
+def start_users(workload: Workload, arguments: argparse.Namespace) -> None:
+    rates = USER_RATES | (DATA_RATES if arguments.mix == "wide" else {})
+    workload.start_jobs({name: rate * arguments.load for name, rate in rates.items()})
 
 
 def format_case(case: str, result: Json) -> str:
@@ -194,6 +212,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--case", action="append", choices=CASES | OPTIONAL_CASES,
                         help="repeatable")
     parser.add_argument("--files", type=int, default=2000000)
+    parser.add_argument("--layout", choices=["even", "uneven", "interleaved"], default="even",
+                        help="directories of 1,000 files, or one random tree for each cycle; the "
+                        "trees are written one after another, or all at once")
+    parser.add_argument("--overwritten", type=float, default=0,
+                        help="the fraction of the files that are written twice")
+    parser.add_argument("--mix", choices=["metadata", "wide"], default="metadata",
+                        help="of the users' calls; wide adds reads and synced writes")
+    parser.add_argument("--slowdown-percent", type=int,
+                        help="the depots' foreground_slowdown_percent")
     parser.add_argument("--cycles", type=int, default=4, help="running windows; an even number")
     parser.add_argument("--window-seconds", type=float, default=15, help="the minimum length")
     parser.add_argument("--warmup-seconds", type=float, default=60, help="of the users alone")
@@ -208,6 +235,10 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.cycles < 2 or arguments.cycles % 2:
         parser.error(f"--cycles={arguments.cycles} must be even and at least 2")
+    if arguments.layout == "even" and {"trees", "trees-alone"} & set(arguments.case or []):
+        parser.error("the cases trees and trees-alone need --layout uneven or interleaved")
+    if arguments.mix == "wide" and arguments.data_set:
+        parser.error("--mix wide modifies the files, so --data-set cannot keep them")
     return arguments
 
 
@@ -216,7 +247,7 @@ def measure_cases(cluster: Cluster, workload: Workload, arguments: argparse.Name
     for directory in workload.roots[0].glob("new*"):
         directory.rename(tempfile.mkdtemp(dir=cluster.mounts[0]))
     # The last segments close, and users' latency settles as the mounts' caches fill.
-    start_users(workload, arguments.load)
+    start_users(workload, arguments)
     time.sleep(max(arguments.warmup_seconds, DRAIN_SECONDS))
     workload.stop_jobs()
     migrations = Migrations(cluster, workload.roots[0])
@@ -237,7 +268,13 @@ def main() -> None:
         cluster.directory.mkdir(parents=True, exist_ok=True)
         cluster.binary = arguments.program.resolve()
         with cluster, Workload([mount / "data" for mount in cluster.mounts]) as workload:
-            workload.provide_small_files(arguments.files, MAX_FILE_BYTES, path)
+            if arguments.slowdown_percent is not None:
+                set_slowdown(cluster, arguments.slowdown_percent)
+            workload.provide_small_files(
+                arguments.files, MAX_FILE_BYTES, path,
+                tree_count=0 if arguments.layout == "even" else arguments.cycles,
+                is_interleaved=arguments.layout == "interleaved",
+                overwritten_fraction=arguments.overwritten)
             if "measure" in arguments.steps:
                 results = measure_cases(cluster, workload, arguments)
             if "verify" in arguments.steps:

@@ -8,6 +8,7 @@
 #include <future>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "common/buffer.h"
 #include "common/file.h"
@@ -65,6 +66,40 @@ Status compare_bytes(const FileModel& file, uint64_t offset, std::span<const cha
   return {};
 }
 
+/// Returns the directory of each file, in the order of writing.
+std::vector<std::string> generate_trees(const DataSetOptions& options, std::mt19937_64& random) {
+  // The median directory has 7 files, and half of the files are in directories of over 300.
+  std::lognormal_distribution<double> size_distribution(2, 2);
+  std::vector<std::string> file_directories;
+  for (uint64_t tree_index = 0; tree_index < options.tree_count; ++tree_index) {
+    const size_t end_index = options.file_count * (tree_index + 1) / options.tree_count;
+    std::vector<std::string> directories{fmt::format("tree{}", tree_index)};
+    while (file_directories.size() < end_index) {
+      const auto size =
+          static_cast<size_t>(std::clamp(size_distribution(random), 1.0, 2.0 * kFilesPerDirectory));
+      file_directories.resize(std::min(file_directories.size() + size, end_index),
+                              directories.back());
+      directories.push_back(
+          fmt::format("{}/d{}", directories[random() % directories.size()], directories.size()));
+    }
+  }
+  if (options.is_interleaved) std::ranges::shuffle(file_directories, random);
+  return file_directories;
+}
+
+Status write_file(const std::filesystem::path& root, int flags, FileModel& file,
+                  std::span<char> buffer) {
+  const FileDescriptor output = TRY(open_file(root / file.relative_path, O_WRONLY | flags, 0640));
+  for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
+    const auto bytes = buffer.first(std::min<uint64_t>(buffer.size(), file.size - offset));
+    file.generate_bytes(offset, 0, bytes);
+    TRY(write_at(output.get(), {bytes.data(), bytes.size()}, offset));
+  }
+  if (fsync(output.get()) != 0) return make_system_error("sync", "the file");
+  if (fstat(output.get(), &file.initial_status) != 0) return make_system_error("stat", "the file");
+  return {};
+}
+
 }  // namespace
 
 Status run_in_parallel(size_t count, const std::function<Status(size_t)>& function) {
@@ -100,7 +135,8 @@ void FileModel::generate_bytes(uint64_t offset, uint32_t version, std::span<char
   }
 }
 
-DataSet::DataSet(const DataSetOptions& options) : files_(options.file_count) {
+DataSet::DataSet(const DataSetOptions& options)
+    : overwritten_fraction_(options.overwritten_fraction), files_(options.file_count) {
   std::mt19937_64 random(options.seed);
   std::vector<double> weights(options.file_count, 1);
   std::lognormal_distribution<double> distribution(0, 3);
@@ -115,31 +151,31 @@ DataSet::DataSet(const DataSetOptions& options) : files_(options.file_count) {
     scale = options.max_file_bytes / 16.0;
   }
   const uint32_t directory_count = (options.file_count - 1) / kFilesPerDirectory + 1;
+  const std::vector<std::string> directories = generate_trees(options, random);
   for (uint32_t index = 0; index < options.file_count; ++index) {
     FileModel& file = files_[index];
-    file.relative_path = fmt::format("d{}/f{}", index % directory_count, index);
+    file.relative_path = directories.empty()
+                             ? fmt::format("d{}/f{}", index % directory_count, index)
+                             : fmt::format("{}/f{}", directories[index], index);
     file.seed = random();
     file.size = file.initial_size = std::llround(weights[index] * scale);
   }
 }
 
 Status DataSet::write_files(std::span<const std::filesystem::path> roots) {
-  for (size_t index = 0; index * kFilesPerDirectory < files_.size(); ++index) {
-    std::filesystem::create_directories(roots[0] / files_[index].relative_path.parent_path());
-  }
+  std::set<std::filesystem::path> directories;
+  for (const FileModel& file : files_) directories.insert(file.relative_path.parent_path());
+  for (const auto& directory : directories)
+    std::filesystem::create_directories(roots[0] / directory);
+  const auto get_root = [&](const FileModel& file) {
+    return roots[hash_value(file.relative_path.parent_path()) % roots.size()];
+  };
+  TRY(process_files(files_, [&](FileModel& file, std::span<char> buffer) {
+    return write_file(get_root(file), O_CREAT | O_EXCL, file, buffer);
+  }));
   return process_files(files_, [&](FileModel& file, std::span<char> buffer) -> Status {
-    const auto& root = roots[hash_value(file.relative_path.parent_path()) % roots.size()];
-    const FileDescriptor output =
-        TRY(open_file(root / file.relative_path, O_WRONLY | O_CREAT | O_EXCL, 0640));
-    for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
-      const auto bytes = buffer.first(std::min<uint64_t>(buffer.size(), file.size - offset));
-      file.generate_bytes(offset, 0, bytes);
-      TRY(write_at(output.get(), {bytes.data(), bytes.size()}, offset));
-    }
-    if (fsync(output.get()) != 0) return make_system_error("sync", "the file");
-    if (fstat(output.get(), &file.initial_status) != 0)
-      return make_system_error("stat", "the file");
-    return {};
+    if (static_cast<double>(file.seed % 1000) >= overwritten_fraction_ * 1000) return {};
+    return write_file(get_root(file), O_TRUNC, file, buffer);
   });
 }
 

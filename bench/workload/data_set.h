@@ -47,9 +47,16 @@ struct DataSetOptions {
   bool is_heavy_tailed = false;
   /// If not 0, replaces both: log-normal sizes up to this, whose median is a sixteenth of it.
   uint64_t max_file_bytes = 0;
+  /// If not 0, the files are divided among this many random trees, `tree0` and so on, whose
+  /// directories have log-normal sizes. Otherwise each directory has 1,000 files.
+  uint32_t tree_count = 0;
+  /// Writes those files in a random order, instead of one tree after another.
+  bool is_interleaved = false;
+  /// The fraction of the files that are then truncated and written again.
+  double overwritten_fraction = 0;
 };
 
-/// Files of fresh incompressible data, 1,000 to a directory.
+/// Files of fresh incompressible data.
 class DataSet {
  public:
   explicit DataSet(const DataSetOptions& options);
@@ -67,6 +74,7 @@ class DataSet {
   std::deque<FileModel>& get_files() { return files_; }
 
  private:
+  double overwritten_fraction_;
   std::deque<FileModel> files_;
 };
 

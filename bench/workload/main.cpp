@@ -32,8 +32,10 @@ class Workload {
   Result<json> write_files(const json& command) {
     for (const std::string root : command.at("roots")) roots_.emplace_back(root);
     seed_ = command.at("seed");
-    data_set_.emplace(DataSetOptions{seed_, command.at("file_count"), command.at("total_bytes"),
-                                     command.at("is_heavy_tailed"), command.at("max_file_bytes")});
+    data_set_.emplace(DataSetOptions{
+        seed_, command.at("file_count"), command.at("total_bytes"), command.at("is_heavy_tailed"),
+        command.at("max_file_bytes"), command.value("tree_count", 0U),
+        command.value("is_interleaved", false), command.value("overwritten_fraction", 0.0)});
     const std::string status_path = command.value("status_path", "");
     if (status_path.empty()) {
       TRY(data_set_->write_files({&roots_.at(0), 1}));
