@@ -349,7 +349,8 @@ Status RocksStore::open_generation(uint64_t generation) {
   const uint64_t index = read_number(*database_, system_keys::make_applied_index_key());
   std::shared_ptr<const StoreSnapshot> old_snapshot;
   const std::lock_guard lock(snapshot_mutex_);
-  base_ = std::make_shared<RocksSnapshot>(database_, index);
+  base_ = add_record_cache(std::make_shared<RocksSnapshot>(database_, index),
+                           memory_->get_record_cache());
   buffer_ = nullptr;
   old_snapshot = publish_snapshot();
   return {};
@@ -400,7 +401,8 @@ void RocksStore::start_flush() {
     pthread_setname_np(pthread_self(), "store-flush");
     flush_buffer(*database_, *buffer, index);
     update_table_bytes();
-    std::shared_ptr<const StoreSnapshot> base = std::make_shared<RocksSnapshot>(database_, index);
+    auto base = add_record_cache(std::make_shared<RocksSnapshot>(database_, index),
+                                 memory_->get_record_cache());
     std::shared_ptr<const StoreSnapshot> old_snapshot;
     const std::lock_guard flush_lock(snapshot_mutex_);
     base_.swap(base);

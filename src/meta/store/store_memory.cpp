@@ -19,14 +19,20 @@ constexpr size_t kMinCacheBytes = 4 * kMiB;
 /// allocator rounds sizes up.
 constexpr size_t kCacheBytesPerTableByte = 3;
 
+/// Up to the inodes and extents of about 60,000 small files, which a leader reads when it plans
+/// their copies, and again when it applies their swaps.
+size_t get_record_cache_bytes(size_t total_bytes) { return std::min(total_bytes / 32, 16 * kMiB); }
+
 }  // namespace
 
 StoreMemory::StoreMemory(size_t total_bytes)
-    : total_bytes_(total_bytes), block_cache_(rocksdb::NewLRUCache(total_bytes / 2)) {}
+    : total_bytes_(total_bytes),
+      block_cache_(rocksdb::NewLRUCache(total_bytes / 2)),
+      record_cache_(std::make_shared<RecordCache>(get_record_cache_bytes(total_bytes))) {}
 
 size_t StoreMemory::get_buffer_limit() const {
-  return std::clamp(total_bytes_ / 2 / kBuffersPerStore / store_count_, kMinBufferBytes,
-                    kMaxBufferBytes);
+  const size_t budget = total_bytes_ / 2 - get_record_cache_bytes(total_bytes_);
+  return std::clamp(budget / kBuffersPerStore / store_count_, kMinBufferBytes, kMaxBufferBytes);
 }
 
 void StoreMemory::update_table_bytes(size_t old_bytes, size_t new_bytes) {
