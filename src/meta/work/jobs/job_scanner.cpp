@@ -104,7 +104,10 @@ void JobScanner::advance_scan(JobId id) {
   if (!is_ahead_of_limit(job.queue))
     propose_visits(id, std::max<ptrdiff_t>(kMaxPendingScanSteps / round_count, 1));
   if (job.pending_step_count > 0) return;
-  if (job.round && !job.round->is_reading()) {
+  if (job.round && job.round->has_ended_level()) {
+    job.round->descend(*context_.get_snapshot());
+    advance_scan(id);
+  } else if (job.round && !job.round->is_reading()) {
     if (job.round->has_visits()) return;
     while (const auto finish = job.round->take_finish())
       propose_step(id, op::kFinishScans, *finish);

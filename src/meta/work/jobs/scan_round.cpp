@@ -16,6 +16,8 @@ constexpr size_t kDirectoryCost = 16;
 /// A request's thread that shares the core waits for at most this many entries, about 0.1 ms.
 constexpr size_t kEntriesPerYield = 256;
 constexpr uint64_t kMaxDirectoryCount = 16384;
+/// Bounds the time for which new directories can postpone the visits of files.
+constexpr int kMaxLevelCount = 32;
 /// A cookie with this bit holds an inode of the removal log. Those of entries have 62 bits.
 constexpr uint64_t kRemovalCookieBit = uint64_t{1} << 63;
 
@@ -29,7 +31,8 @@ void move_inodes(std::vector<InodeId>& inodes, google::protobuf::RepeatedField<u
 ScanRound::ScanRound(const pb::WorkQueue& queue, size_t max_entry_count)
     : job_(queue.spec().id()),
       max_entry_count_(max_entry_count),
-      tail_(std::min(queue.scans().tail(), queue.scans().head() + kMaxDirectoryCount)),
+      max_tail_(queue.scans().head() + kMaxDirectoryCount),
+      tail_(std::min(queue.scans().tail(), max_tail_)),
       finished_head_(queue.scans().head()),
       head_(finished_head_) {}
 
@@ -45,9 +48,22 @@ void ScanRound::read_entries(const Reader& store) {
     if (scan) cost += read_directory(store, *scan, kEntriesPerRead - cost);
     is_reading_ = scan && head_ < tail_ && files_.size() + directories_.size() < max_entry_count_;
   }
-  if (is_reading_) return;
+  if (!is_reading_) end_reading();
+}
+
+void ScanRound::end_reading() {
+  should_descend_ = !directories_.empty() && head_ == tail_ && tail_ < max_tail_ &&
+                    files_.size() < max_entry_count_ && ++level_count_ < kMaxLevelCount;
   std::ranges::sort(directories_, std::greater());
-  std::ranges::sort(files_, std::greater());
+  if (!should_descend_) std::ranges::sort(files_, std::greater());
+}
+
+void ScanRound::descend(const Reader& store) {
+  if (const auto queue = find_queue(store, make_job_queue_id(job_)))
+    tail_ = std::min(queue->scans().tail(), max_tail_);
+  should_descend_ = false;
+  is_reading_ = head_ < tail_;
+  if (!is_reading_) end_reading();
 }
 
 void ScanRound::add_entry(InodeId inode, uint32_t type) {
@@ -84,10 +100,11 @@ size_t ScanRound::read_directory(const Reader& store, const pb::DirectoryScan& s
 }
 
 std::optional<pb::VisitRequest> ScanRound::take_visit() {
-  if (!has_visits()) return std::nullopt;
+  if (!has_visits() || has_ended_level()) return std::nullopt;
   pb::VisitRequest request;
   request.set_job(job_);
   move_inodes(directories_, *request.mutable_directories(), op::kMaxInodesPerCommand);
+  if (should_descend_) return request;
   move_inodes(files_, *request.mutable_files(),
               op::kMaxPolicyChangesPerCommand - 2 * request.directories_size());
   return request;
