@@ -24,8 +24,8 @@ void register_layout(Registry& registry) {
   registry.add_command(op::kReplaceFragment, replace_fragment, check_replacement_target);
   registry.add_command(op::kReportDamage, report_damage);
 
-  registry
-      .add_service<ReservationService, ReservationOpened, ReservationClosed, WriterSessionClosed>();
+  registry.add_service<ReservationService, ReservationOpened, ReservationClosed, ReservationDamaged,
+                       WriterSessionClosed>();
   registry.add_leader_call(op::kReserve, &ReservationService::reserve_segments);
   registry.add_leader_call(op::kReserveFragment, &ReservationService::reserve_fragment);
   registry.add_leader_call(op::kKeepReservations, &ReservationService::keep_reservations);

@@ -11,9 +11,20 @@
 namespace exnode::meta {
 namespace {
 
+constexpr uint32_t kInheritedDamageFormatVersion = 5;
+
 bool has_allocation(const google::protobuf::RepeatedPtrField<pb::Fragment>& fragments,
                     AllocationId allocation) {
   return std::ranges::count(fragments, allocation, &pb::Fragment::allocation) != 0;
+}
+
+/// Returns whether `allocation` belongs to an open segment from an earlier epoch. Only the leader
+/// can tell whether the shard has all commits to it, and so whether it may be closed.
+bool is_inherited_segment(const CommandContext& context, const pb::AllocationRecord& allocation) {
+  return context.format_version >= kInheritedDamageFormatVersion && allocation.length() == 0 &&
+         !allocation.is_replacement() &&
+         allocation.segment() <
+             make_id(context.shard, load_lineage(context.store).epoch().first_id());
 }
 
 }  // namespace
@@ -91,6 +102,13 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
       // The lost changes may have released it.
       if (!load_lineage(context.store).is_rolled_back())
         mark_held_allocation_damaged(context, request.depot(), allocation);
+      continue;
+    }
+    if (is_inherited_segment(context, *record)) {
+      const uint32_t index = allocation % kMaxFragmentCount;
+      if (get_fragment_length(segments.find(record->segment())->segment(), index) != 0)
+        segments.mark_damaged(record->segment(), index);
+      context.events.emplace_back(ReservationDamaged{record->segment()});
       continue;
     }
     segments.close_reservation(get_reservation(allocation));

@@ -6,6 +6,11 @@
 
 namespace exnode::meta {
 
+/// A command event: a fragment of an open segment from an earlier epoch is damaged.
+struct ReservationDamaged {
+  ReservationId reservation;
+};
+
 /// Returns the index of `allocation` in a live segment, or the error of op::kReserveFragment.
 Result<uint32_t> find_replaceable_fragment(const pb::SegmentRecord* record, SegmentId segment,
                                            AllocationId allocation);

@@ -146,6 +146,8 @@ void ReservationService::handle_event(const std::any& event) {
     track_reservation(opened->reservation, opened->session);
   } else if (const auto* closed = std::any_cast<ReservationClosed>(&event)) {
     forget_reservation(closed->reservation);
+  } else if (const auto* damaged = std::any_cast<ReservationDamaged>(&event)) {
+    if (open_reservations_.contains(damaged->reservation)) request_closing(damaged->reservation);
   } else if (const auto* ended = std::any_cast<WriterSessionClosed>(&event)) {
     if (!session_reservation_counts_.contains(ended->session)) return;
     for (const auto& [id, reservation] : open_reservations_) {
@@ -188,6 +190,12 @@ void ReservationService::reserve_fragment(const Caller& caller, pb::ReserveFragm
                                           ReplyCallback<pb::ReserveFragmentReply> callback) {
   const auto record = find_segment(*context_.get_snapshot(), request.segment());
   if (record && record->is_open()) {
+    // After this error, the segment's files are rewritten, and its fragments stay.
+    if (may_lack_commit(request.segment())) {
+      return callback(make_error(ErrorCode::kPolicyUnsatisfiable,
+                                 "segment {:x} stays open until all its depots have reported",
+                                 request.segment()));
+    }
     return seal_segment(request.segment(), [this, caller, request,
                                             callback = std::move(callback)](Status status) mutable {
       if (!status) return callback(std::unexpected(status.error()));
@@ -432,7 +440,8 @@ void ReservationService::forget_reservation(ReservationId reservation) {
 }
 
 bool ReservationService::may_lack_commit(ReservationId id) const {
-  if (!open_reservations_.at(id).is_inherited) return false;
+  const auto entry = open_reservations_.find(id);
+  if (entry == open_reservations_.end() || !entry->second.is_inherited) return false;
   const auto snapshot = context_.get_snapshot();
   const auto record = find_segment(*snapshot, id);
   if (!record || load_lineage(*snapshot).is_rolled_back()) return false;

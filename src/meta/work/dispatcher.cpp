@@ -376,6 +376,7 @@ void Dispatcher::finish_repair(const ActiveClaim& active, const pb::ClaimResult&
   if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kPolicyUnsatisfiable ||
       lacks_source) {
     rewriter_.note_unrepairable_segment(active.segment);
+    compactor_.note_unrepairable_segment(active.segment);
   }
 }
 

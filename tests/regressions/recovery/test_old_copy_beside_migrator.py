@@ -9,21 +9,28 @@ import pytest
 
 from small_cluster import (copy_data_directories, get_pids, restore_data_directories,
                            resume_processes, suspend_processes, try_start_processes, wait_for_exit)
-from support import (KIB, LEASE_SECONDS, check_precondition, find_read_error, known_bug,
-                     make_content, make_depot_option, run_command, write_synced_file)
+from support import (KIB, LEASE_SECONDS, check_precondition, find_read_error,
+                     make_content, make_depot_option, run_command, wait_until, write_synced_file)
 
 CONTENT = make_content("saved", 600 * KIB)
 DEPOT_NAMES = [f"ssd-{index}" for index in range(4)]
 
 
-def write_after_event(path, start_event):
+def count_uploaded_copies(cluster):
+    """Counts the depots that store the end of CONTENT."""
+    return sum(any(path.is_file() and CONTENT[-64:] in path.read_bytes()
+                   for path in cluster.get_data_directory(name).rglob("*"))
+               for name in DEPOT_NAMES)
+
+
+def write_after_event(path, open_event, start_event):
     descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+    open_event.set()
     start_event.wait()
     os.write(descriptor, CONTENT)
     os.fsync(descriptor)
 
 
-@known_bug("ND1", is_race=True)
 @pytest.mark.parametrize("migrator_names", [pytest.param(["migrator0"], id="migrator"),
                                             pytest.param([], id="control")])
 def test_old_copy_frees_no_synced_bytes(cluster, migrator_names):
@@ -31,10 +38,11 @@ def test_old_copy_frees_no_synced_bytes(cluster, migrator_names):
     cluster.create("--no-throttle", "--depot-capacity=128MiB", "--migrators=1", "--meta-nodes=1",
                    "--meta-shards=1", make_depot_option(len(DEPOT_NAMES)))
     mount = cluster.mounts[0]
-    start_event = multiprocessing.Event()
-    writer = multiprocessing.Process(target=write_after_event, args=(mount / "file", start_event))
+    open_event, start_event = multiprocessing.Event(), multiprocessing.Event()
+    writer = multiprocessing.Process(target=write_after_event,
+                                     args=(mount / "file", open_event, start_event))
     writer.start()
-    time.sleep(0.5)
+    check_precondition(open_event.wait(30), "the writer has not opened the file")
     write_synced_file(mount / "earlier", b"earlier")
     absent_name = cluster.list_fragment_depots(mount / "earlier")[0]
     other_names = [name for name in DEPOT_NAMES if name != absent_name]
@@ -42,7 +50,9 @@ def test_old_copy_frees_no_synced_bytes(cluster, migrator_names):
     suspend_processes(pids["migrator0"], pids["meta0"])
     start_event.set()
     copy_data_directories(cluster, "meta0")
-    time.sleep(0.4)
+    check_precondition(wait_until(lambda: count_uploaded_copies(cluster) == 3, 30, 0.02),
+                       "the writer has not uploaded its bytes")
+    time.sleep(0.4)  # The depots sync them.
     suspend_processes(*map(pids.get, other_names))
     resume_processes(pids["meta0"])
     writer.join(10)

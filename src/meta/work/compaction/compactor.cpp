@@ -3,6 +3,8 @@
 #include "common/buffer.h"
 #include "meta/layout/capabilities.h"
 #include "meta/layout/lineage.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/work/repair/rewrite_protection.h"
 
 namespace exnode::meta {
 namespace {
@@ -23,11 +25,28 @@ constexpr int kMinReportedFailureCount = 8;
 
 }  // namespace
 
+void Compactor::note_unrepairable_segment(SegmentId id) {
+  const auto store = context_.get_snapshot();
+  const auto record = find_segment(*store, id);
+  if (!record || !queues_.get_unrepairable_segments().contains(id) ||
+      get_format_version(*store) < 2)
+    return;
+  const auto cluster = context_.get_cluster();
+  const auto has_weaker_policy = [&](InodeId file) {
+    const auto inode = find_inode(*store, file);
+    return inode && lowers_protection(*cluster, inode->policy(), record->segment());
+  };
+  if (std::ranges::any_of(list_segment_inodes(*store, *record), has_weaker_policy))
+    unrepairable_segments_.insert(id);
+}
+
 std::optional<Compactor::Plan> Compactor::plan_order() {
-  if (!batch_ && candidates_.get_ranking().empty() && !small_segments_.has_groups())
+  if (!batch_ && candidates_.get_ranking().empty() && !small_segments_.has_groups() &&
+      unrepairable_segments_.empty())
     return std::nullopt;
   const auto store = context_.get_snapshot();
   if (load_lineage(*store).is_rolled_back()) return std::nullopt;  // Depots would free nothing.
+  while (!batch_ && !unrepairable_segments_.empty()) start_unrepairable_batch(*store);
   if (!batch_) start_batch(*store);
   if (!batch_ && small_segments_.has_groups()) start_merge(*store);
   if (!batch_) return std::nullopt;
@@ -87,6 +106,15 @@ void Compactor::start_batch(const Reader& store) {
   }
 }
 
+void Compactor::start_unrepairable_batch(const Reader& store) {
+  const SegmentId id = unrepairable_segments_.extract(unrepairable_segments_.begin()).value();
+  const auto record = find_segment(store, id);
+  if (!record || record->live_bytes() == 0 || is_claimed(id)) return;
+  batch_layout_ = {record->segment().policy(), record->segment().is_staged()};
+  batch_.emplace(batch_layout_.is_staged);
+  batch_->add_source(store, *record, /*allows_other_policy=*/true);
+}
+
 void Compactor::start_merge(const Reader& store) {
   const SmallSegmentScan::Group group = small_segments_.take_group();
   const SegmentLayout layout{.policy = group.policy};
@@ -132,7 +160,8 @@ Compactor::Plan Compactor::start_order(pb::CopyOrder order, bool is_truncated) {
     plan.sources.segments.push_back(segment.id());
     queues_.get_sources().of_compaction.insert(segment.id());
     const auto* candidate = candidates_.find_candidate(segment.id());
-    if (candidate != nullptr && space.is_urgent(candidate->dead_fraction)) {
+    if ((candidate != nullptr && space.is_urgent(candidate->dead_fraction)) ||
+        queues_.get_unrepairable_segments().contains(segment.id())) {
       plan.claim.set_priority(pb::PRIORITY_REPAIR);
     }
   }

@@ -39,6 +39,9 @@ class Compactor {
     small_segments_.tick();
   }
   void note_sparse_segment() { candidates_.note_sparse_segment(); }
+  /// Makes one attempt to copy a segment that the Rewriter has accepted, if the policy of one of
+  /// its files is too weak for a rewrite.
+  void note_unrepairable_segment(SegmentId id);
 
   std::optional<Plan> plan_order();
   /// Also ends a plan that no migrator has taken, with an empty `result`.
@@ -54,6 +57,8 @@ class Compactor {
 
   /// Fills `batch_` with the first due candidate that the budget allows, and others of its layout.
   void start_batch(const Reader& store);
+  /// Fills `batch_` with the next of `unrepairable_segments_`, if it has live bytes and no claim.
+  void start_unrepairable_batch(const Reader& store);
   /// Fills `batch_` with small segments of the next group, unless their tier is short of space.
   void start_merge(const Reader& store);
   /// Returns true if `layout` may get an order of `byte_count` bytes now.
@@ -67,6 +72,7 @@ class Compactor {
   std::function<void()> request_dispatch_;
   CompactionCandidates candidates_;
   SmallSegmentScan small_segments_;
+  absl::btree_set<SegmentId> unrepairable_segments_;
   std::optional<CompactionBatch> batch_;
   bool is_merge_ = false;  ///< Of `batch_`.
   SegmentLayout batch_layout_;

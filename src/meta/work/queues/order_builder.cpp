@@ -3,6 +3,7 @@
 #include "common/buffer.h"
 #include "exnode/segment_health.h"
 #include "meta/layout/exnode_table.h"
+#include "meta/work/repair/rewrite_protection.h"
 
 namespace exnode::meta {
 namespace {
@@ -60,7 +61,8 @@ bool OrderBuilder::needs_copy(const pb::SegmentRecord& record) const {
   if (kind_ == QueueKind::kStaged)
     return segment.is_staged() && segment.policy() == order_.policy();
   if (kind_ != QueueKind::kRewrite) return !is_in_policy_layout(segment, order_.policy());
-  return unrepairable_segments_.contains(segment.id());
+  return unrepairable_segments_.contains(segment.id()) &&
+         !lowers_protection(cluster_, order_.policy(), segment);
 }
 
 std::vector<bool> OrderBuilder::select_extents(const std::vector<Extent>& extents) {
