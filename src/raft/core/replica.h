@@ -111,7 +111,7 @@ class Replica {
   /// Records that a checkpoint of the store is corrupt, and postpones the next one.
   void report_corrupt_store();
   /// Returns the highest index that can be dropped without forcing a follower that is catching up
-  /// from a snapshot to start again.
+  /// from a snapshot to start again, and without losing an entry that a leader may still replace.
   Index get_retention_limit() const;
 
   /// Returns a time in the past unless this replica holds the leader lease.

@@ -250,7 +250,7 @@ void Replica::finish_snapshot_send(NodeId follower, Term term) {
 void Replica::report_corrupt_store() { corruption_time_ = context_.now; }
 
 Index Replica::get_retention_limit() const {
-  Index limit = UINT64_MAX;
+  Index limit = known_confirmed_index_;
   for (const auto& [follower, progress] : progress_) {
     if (progress.snapshot_index && is_reachable(progress)) {
       limit = std::min(limit, std::max(*progress.snapshot_index, progress.match_index));

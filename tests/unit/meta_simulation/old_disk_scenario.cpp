@@ -288,22 +288,37 @@ class OldDiskScenario final : public raft::SimulatedStores {
     conditions.additional_sync_delays[node] = world_.draw_duration(300ms);
   }
 
+  /// Returns whether no answers of the witnesses of `configuration` can allow an election.
+  bool lacks_witness_record(const raft::Configuration& configuration) {
+    const auto lacks_record = [&](const pb::WitnessSet& set) {
+      return std::ranges::any_of(set.members(), [&](DepotId depot) {
+        return !witness_records_[get_depot_host(depot)].contains(set.id());
+      });
+    };
+    return !configuration.has_witnesses() || lacks_record(configuration.witnesses()) ||
+           lacks_record(configuration.next_witnesses());
+  }
+
   /// Returns whether the runbook calls for an operator. That takes a restored node without its
-  /// vote, and a second fault: a lost record, or no witness yet.
+  /// vote, and a second fault of another node: it reports witnesses that really lack a record, or a
+  /// crash during the replacement of its unconfirmed entries has dropped its replica.
   bool needs_operator() {
-    for (NodeId node = 1; node <= kNodeCount; ++node) {
-      // A crash has interrupted the replacement of unconfirmed entries.
-      if (simulator_.find_driver(node, kRootShard) == nullptr) return true;
-    }
+    const raft::ReplicaDriver* restored = simulator_.find_driver(restored_node_, kRootShard);
     bool has_second_fault = false;
-    bool has_lost_vote = false;
-    const uint64_t incarnation =
-        simulator_.find_driver(restored_node_, kRootShard)->get_replica().get_incarnation();
+    bool has_lost_vote = restored == nullptr;
     for (NodeId node = 1; node <= kNodeCount; ++node) {
-      const raft::Replica& replica = simulator_.find_driver(node, kRootShard)->get_replica();
-      has_second_fault |= replica.get_status().witnesses.lacks_quorum();
+      const raft::ReplicaDriver* driver = simulator_.find_driver(node, kRootShard);
+      if (driver == nullptr) {
+        has_second_fault |= node != restored_node_;
+        continue;
+      }
+      const raft::Replica& replica = driver->get_replica();
+      const raft::Configuration& configuration = replica.get_log().get_configuration();
+      has_second_fault |= node != restored_node_ && replica.get_status().witnesses.lacks_quorum() &&
+                          lacks_witness_record(configuration);
       has_lost_vote |=
-          !raft::has_voter(replica.get_log().get_configuration(), restored_node_, incarnation);
+          restored != nullptr && !raft::has_voter(configuration, restored_node_,
+                                                  restored->get_replica().get_incarnation());
     }
     return has_second_fault && has_lost_vote;
   }

@@ -437,6 +437,10 @@ TEST_F(UnconfirmedEntryTest, ReplicaKeepsItsVoteAndTakesTheLeadersSnapshot) {
   EXPECT_TRUE(get_replica(2).is_own_voter());
 }
 
+TEST_F(UnconfirmedEntryTest, LogRetainsTheEntry) {
+  EXPECT_EQ(get_replica(2).get_retention_limit(), 3U);
+}
+
 TEST_F(UnconfirmedEntryTest, ReplicaRefusesALeaderWithoutTheConfirmedEntry) {
   get_replica(2).handle_message(3, make_append(7, 2, 2, {7}));
   EXPECT_TRUE(get_replica(2).is_excluded());
