@@ -6,6 +6,7 @@
 
 **Cause:** `update_quota` in `src/cli/quota.cpp` sends back the whole record that it has read, and the shard stores it without a precondition.
 
-**Not fixed yet.** The command should send only the fields that it changes, as `limit set` does.
+**Fix:** From version 5 the command sends the limits that it has read too. The shard refuses it if they have changed, and the command starts again.
+A command with only the changed fields would need a new operation, which a mount of the previous release does not forward.
 
-**Test:** `tests/regressions/operations/test_concurrent_quota_changes.py`, an expected failure.
+**Test:** `tests/regressions/operations/test_concurrent_quota_changes.py`.

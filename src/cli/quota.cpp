@@ -84,17 +84,19 @@ Result<std::string> resolve_tier(const ClusterView& cluster, const std::string& 
                     escape_text(name), fmt::join(tiers, ", "));
 }
 
-/// Applies `edit` to the subject's current limits, and prints the result. With --tier, it gets that
-/// tier's byte limit alone.
-Status update_quota(const QuotaOptions& options,
-                    const std::function<void(pb::QuotaLimits&)>& edit) {
-  auto client = TRY(mount::ControlClient::connect(options.mount_path));
-  const QuotaSubject subject = TRY(resolve_subject(client, options.subject)).value();
+using LimitEditor = std::function<void(pb::QuotaLimits&)>;
+
+/// Applies `edit` to the subject's current limits. With --tier, it gets that tier's byte limit
+/// alone. Fails with kConflict if another command changes the limits meanwhile.
+Status edit_quota(mount::ControlClient& client, QuotaSubject subject, const QuotaOptions& options,
+                  const LimitEditor& edit) {
+  const auto cluster = TRY(client.fetch_cluster());
   const auto existing = TRY(fetch_quotas(client, subject));
   pb::Quota quota = existing.empty() ? pb::Quota() : existing.front();
   quota.set_subject(subject);
+  if (cluster->get_map().format_version() >= op::kQuotaPreconditionFormatVersion)
+    *quota.mutable_expected_limits() = quota.limits();
   if (options.tier) {
-    const auto cluster = TRY(client.fetch_cluster());
     // A leader of an earlier release would store the limit, and not enforce it.
     TRY(op::check_tier_quota_format(*cluster));
     const std::string tier = TRY(resolve_tier(*cluster, *options.tier));
@@ -113,6 +115,18 @@ Status update_quota(const QuotaOptions& options,
     edit(*quota.mutable_limits());
   }
   TRY(client.call(op::kSetQuota, kRootShard, quota));
+  return {};
+}
+
+/// Repeats edit_quota until it has no conflict, and prints the result.
+Status update_quota(const QuotaOptions& options, const LimitEditor& edit) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const QuotaSubject subject = TRY(resolve_subject(client, options.subject)).value();
+  Status status;
+  do {
+    status = edit_quota(client, subject, options, edit);
+  } while (!status && status.error().code == ErrorCode::kConflict);
+  TRY(status);
   // If this fails, the next periodic refresh applies the quota.
   std::ignore = client.call(op::kRefreshQuotas, kRootShard, pb::Empty());
   return list_quotas(options);

@@ -38,6 +38,15 @@ Result<pb::Empty> set_quota(CommandContext& context, const pb::Quota& quota) {
                       quota.subject(), context.shard);
   }
   pb::Quota stored = quota;
+  if (quota.has_expected_limits() &&
+      context.format_version >= op::kQuotaPreconditionFormatVersion) {
+    if (load_quota(context.store, quota.subject()).limits().SerializeAsString() !=
+        quota.expected_limits().SerializeAsString()) {
+      return make_error(ErrorCode::kConflict, "the quota of subject {} has changed",
+                        quota.subject());
+    }
+    stored.clear_expected_limits();
+  }
   if (stored.has_limits()) stored.mutable_limits()->clear_version();
   if (is_project && stored.limits().ByteSizeLong() != 0)
     stored.mutable_limits()->set_version(context.index);

@@ -84,6 +84,8 @@ inline constexpr int kMaxSubjectBatch = 256;
 
 inline constexpr Operation<pb::GetUsageRequest, pb::GetUsageReply> kGetUsage{
     {150, "get_usage", Kind::kQuery, kMeta | kMount | kAdmin | kUser}};
+/// See pb::Quota.expected_limits.
+inline constexpr uint32_t kQuotaPreconditionFormatVersion = 5;
 inline constexpr Operation<pb::Quota, pb::Empty> kSetQuota{
     {151, "set_quota", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::ListQuotasRequest, pb::ListQuotasReply> kListQuotas{

@@ -2,13 +2,12 @@
 
 import pytest
 
-from support import known_bug, make_depot_option, run_workers
+from support import make_depot_option, run_workers
 
 LIMIT_OPTIONS = [("--bytes", "1GB"), ("--inodes", "5"), ("--tier", "ssd", "--bytes", "1MB")]
 USER_IDS = range(2001, 2041)
 
 
-@known_bug("NO1", is_race=True)
 @pytest.mark.parametrize("is_concurrent", [
     pytest.param(True, id="concurrent"), pytest.param(False, id="control_sequential")])
 def test_every_confirmed_limit_is_stored(cluster, is_concurrent):
