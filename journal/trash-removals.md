@@ -25,6 +25,5 @@ The first version counted any process's listing, so an `ls` between a job's comm
 
 ## What remains
 
-- A process's own files that it removes without a listing are one removal, with its journals.
-- A tree that returns into a directory with some of its names mixes both. Only names that extend a taken one, such as `db-wal`, stay out, since a restore of the other names is documented.
+- A tree that returns into a directory which has none of its names, but others, mixes both. No rule can tell whether those belong together.
 - Below a directory that was never removed, a single removal is restored even if it is a program's own, unless it has a name twice.

@@ -41,7 +41,7 @@ std::string make_partial_name() {
 }
 
 /// Returns a path, relative to `directory`, for a copy that will get a name in it. An append-only
-/// directory cannot lose a name, so the copy starts above it.
+/// directory of another file system cannot lose a name, so the copy starts above it.
 std::string make_partial_path(int directory) {
   constexpr size_t kMaxPrefixLength = 48;
   std::string prefix;
@@ -52,6 +52,13 @@ std::string make_partial_path(int directory) {
     if (ioctl(ancestor.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_APPEND_FL) == 0) break;
   }
   return prefix + make_partial_name();
+}
+
+/// Returns whether `directory` can lose the name of a partial copy also if it is append-only.
+Result<bool> accepts_partial_copy(const fs::path& directory) {
+  auto client = ControlClient::connect(directory);
+  return client &&
+         TRY(client->fetch_cluster())->get_map().format_version() >= op::kPartialCopyFormatVersion;
 }
 
 /// Gives a complete copy its name.
@@ -67,10 +74,12 @@ Status publish_copy(int directory, const char* partial_name, const char* name) {
 /// get their names only once they are complete.
 class TreeCopier {
  public:
-  TreeCopier(pb::ControlRequest request, FileDescriptor parent, fs::path parent_path)
+  TreeCopier(pb::ControlRequest request, FileDescriptor parent, fs::path parent_path,
+             std::string top_name)
       : request_(std::move(request)),
         parent_(std::move(parent)),
-        parent_path_(std::move(parent_path)) {}
+        parent_path_(std::move(parent_path)),
+        top_name_(std::move(top_name)) {}
 
   CopyReport run(std::vector<ControlClient>& clients, const std::string& name) {
     const Task top{nullptr, request_.snapshot().path(), ""};
@@ -251,7 +260,7 @@ class TreeCopier {
   const pb::ControlRequest request_;
   const FileDescriptor parent_;
   const fs::path parent_path_;
-  const std::string top_name_ = make_partial_path(parent_.get());
+  const std::string top_name_;
   fs::path top_path_;
   std::mutex mutex_;
   std::condition_variable tasks_changed_;
@@ -320,8 +329,8 @@ Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
   }
   TRY(check_target_type(target, record->mode()));
   const fs::path path = target.has_filename() ? target : target.parent_path();
-  auto parent =
-      TRY(open_file(path.has_parent_path() ? path.parent_path() : ".", O_PATH | O_DIRECTORY));
+  const fs::path parent_path = path.has_parent_path() ? path.parent_path() : ".";
+  auto parent = TRY(open_file(parent_path, O_PATH | O_DIRECTORY));
   // The original path has no symbolic link, and its owner could aim a new one anywhere.
   if (std::error_code error;
       other_path.empty() && fs::read_symlink(fmt::format("/proc/self/fd/{}", parent.get()),
@@ -333,7 +342,10 @@ Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
   std::vector<ControlClient> clients;
   while (std::ssize(clients) < (S_ISDIR(record->mode()) ? kThreadCount : 1))
     clients.push_back(TRY(ControlClient::connect(source.existing_directory)));
-  return TreeCopier(TRY(make_request(source, snapshot)), std::move(parent), path.parent_path())
+  std::string top_name = TRY(accepts_partial_copy(parent_path)) ? make_partial_name()
+                                                                : make_partial_path(parent.get());
+  return TreeCopier(TRY(make_request(source, snapshot)), std::move(parent), path.parent_path(),
+                    std::move(top_name))
       .run(clients, path.filename());
 }
 

@@ -38,7 +38,7 @@ struct Step {
   const pb::TrashEntry* entry;  ///< Null for an existing directory.
   fs::path source_path;
   fs::path target_path;
-  InodeId target_directory;
+  InodeId target_directory = 0;
   Status status;
 };
 
@@ -125,8 +125,9 @@ class TrashRestorer {
                 RestoreReport& report)
       : source_(source), target_(target), listing_(listing), report_(report) {}
 
-  /// Restores one level of the tree at a time, since a name needs its directory.
-  Status run(const TrashEntrySet& selected) {
+  /// Restores one level of the tree at a time, since a name needs its directory. Unless
+  /// `skips_existing_paths`, one existing path below the top refuses the whole restore.
+  Status run(const TrashEntrySet& selected, bool skips_existing_paths = false) {
     PathNode root;
     for (const pb::TrashEntry& entry : listing_.entries) {
       if (S_ISDIR(entry.mode())) removed_directories_.insert(entry.inode());
@@ -138,8 +139,10 @@ class TrashRestorer {
       node->entries.push_back(&entry);
     }
     const pb::TrashEntry* top = find_newest_entry(root, [](const auto&) { return true; });
-    if (is_in_place() && top != nullptr) TRY(restore_ancestors(*top));
     const fs::path target_path = target_.get_absolute_path();
+    if (!skips_existing_paths && find_directory(target_, target_path) != 0)
+      TRY(check_target_paths({&root, top, source_.get_absolute_path(), target_path}));
+    if (is_in_place() && top != nullptr) TRY(restore_ancestors(*top));
     const InodeId parent = find_directory(target_, target_path.parent_path());
     if (parent == 0 && (top != nullptr || !target_.relative_path.empty())) {
       return make_error(ErrorCode::kNotFound, "the directory {} does not exist",
@@ -267,35 +270,35 @@ class TrashRestorer {
     return directory;
   }
 
-  /// Returns whether `name` is like `db-wal`, and belongs to a selected `db` whose path is taken.
-  /// It would corrupt the file that has that path.
-  static bool extends_taken_name(const Step& step, const std::string& name) {
-    for (size_t length = 0; (length = name.find_first_of("-.", length + 1)) != std::string::npos;) {
-      const auto base = step.node->children.find(name.substr(0, length));
+  /// Fails if a file has a path below `step` that a selected entry needs. The other names of that
+  /// removal might not fit that file, as an old journal does not fit a new database.
+  Status check_target_paths(const Step& step) const {
+    std::vector<Step> children;
+    add_children(step, 0, children);
+    for (const Step& child : children) {
       std::error_code error;
-      if (base != step.node->children.end() && !base->second.entries.empty() &&
-          S_ISREG(base->second.entries[0]->mode()) &&
-          fs::exists(fs::symlink_status(step.target_path / base->first, error)))
-        return true;
+      const fs::file_status status = fs::symlink_status(child.target_path, error);
+      if (!fs::exists(status)) continue;
+      if (fs::is_directory(status) && (child.entry == nullptr || S_ISDIR(child.entry->mode()))) {
+        TRY(check_target_paths(child));
+      } else if (child.entry != nullptr) {
+        return make_error(ErrorCode::kConflict,
+                          "nothing was restored, since {} exists and the removal has a file of "
+                          "that path; move it away, or restore with --to",
+                          escape_text(child.target_path.native()));
+      }
     }
-    return false;
+    return {};
   }
 
   /// The names that other removed directories had at this path stay in the trash.
-  void add_children(const Step& step, InodeId target_directory, std::vector<Step>& steps) {
-    const bool is_merge = step.entry == nullptr || !step.status;
+  void add_children(const Step& step, InodeId target_directory, std::vector<Step>& steps) const {
     const auto is_own_entry = [&](const pb::TrashEntry& entry) {
       return !removed_directories_.contains(entry.directory()) ||
              (step.entry != nullptr && entry.directory() == step.entry->inode());
     };
     for (const auto& [name, child] : step.node->children) {
       const pb::TrashEntry* entry = find_newest_entry(child, is_own_entry);
-      if (is_merge && entry != nullptr && S_ISREG(entry->mode()) &&
-          extends_taken_name(step, name)) {
-        attempted_entries_.insert(entry);
-        ++report_.existing_count;
-        continue;
-      }
       const fs::path source_path = step.source_path / name;
       if (entry != nullptr || child.entries.empty() || find_directory(source_, source_path) != 0)
         steps.push_back({&child, entry, source_path, step.target_path / name, target_directory});
@@ -396,7 +399,7 @@ Result<RestoreReport> restore_trash(MountPath& source, const std::string& target
       TRY(check_target_type(target_path, entry->mode()));
   }
   TrashRestorer restorer(source, target, listing, report);
-  TRY(restorer.run(*selected));
+  TRY(restorer.run(*selected, std::ranges::count(filter.removals, "all") != 0));
   restorer.report_other_entries();
   return report;
 }

@@ -126,9 +126,8 @@ Result<TrashEntrySet> select_entries(const MountPath& path, const TrashListing& 
     return selected;
   }
 
-  // A directory that has been restored is newer than the other versions at its path.
-  if (top != nullptr && filter.id.empty() && live &&
-      (!S_ISDIR(top->mode()) || live->time_ns() > top->removal_time_ns()))
+  // A directory that has been restored receives another version only if the user selects that.
+  if (top != nullptr && filter.id.empty() && live && (!S_ISDIR(top->mode()) || live->index() != 0))
     top = nullptr;
   if (top != nullptr && (!S_ISDIR(top->mode()) || listing.entries.size() == 1))
     return TrashEntrySet{top};

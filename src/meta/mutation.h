@@ -49,6 +49,11 @@ struct EntryChange {
 struct EntryRemoved : EntryChange {};
 struct EntryAdded : EntryChange {};
 
+/// A local inode has stored the name that a rename has given it in a directory of another shard.
+struct InodeMoved {
+  InodeId inode;
+};
+
 /// A write, truncation or hole punch is about to replace [begin, end). scan_extents still returns
 /// the old extents, which still hold their references in `segments`. A swap changes no content and
 /// publishes nothing.
@@ -59,7 +64,8 @@ struct RangeReplaced {
   SegmentEditor& segments;  ///< The command's only editor.
 };
 
-struct Mutation : std::variant<InodeStored, InodeDeleted, EntryRemoved, EntryAdded, RangeReplaced> {
+struct Mutation
+    : std::variant<InodeStored, InodeDeleted, EntryRemoved, EntryAdded, InodeMoved, RangeReplaced> {
   using variant::variant;
 };
 

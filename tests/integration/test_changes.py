@@ -52,7 +52,9 @@ def test_lists_each_change_and_no_migration_or_read(shared_cluster, directories)
     os.setxattr(directory / "mode", "user.key", b"value")
     (directory / 'link"\n').symlink_to("mode")
 
-    changes = read_changes(shared_cluster, cursor)["changes"]
+    # A renamed directory on another shard than its parent also records its new name there.
+    changes = [change for change in read_changes(shared_cluster, cursor)["changes"]
+               if (change["kind"], change["path"]) != ("links_changed", f"/{directory.name}/new")]
     assert [(change["kind"], change["path"].removeprefix(f"/{directory.name}/"))
             for change in changes] == [
         ("write", "appended"), ("rename", "moved"), ("remove", "new/file"), ("rename", "new"),

@@ -69,9 +69,11 @@ def test_restore_merges_into_a_new_directory_and_skips_an_earlier_one(directory)
         shutil.rmtree(tree)
     (tree / "inner").mkdir(parents=True)
     (tree / "inner/kept").write_text("new")
-    assert run_exnode_json("trash", "restore", tree) == {"restored": 1, "existing": 1, "failed": 0}
+    assert run_exnode("trash", "restore", tree, check=False).returncode == 1
+    (tree / "inner/kept").rename(tree / "inner/moved")
+    assert run_exnode_json("trash", "restore", tree) == {"restored": 2, "existing": 0, "failed": 0}
     assert {path.name: path.read_text() for path in (tree / "inner").iterdir()} == {
-        "kept": "new", "restored": "old"}
+        "moved": "new", "kept": "old", "restored": "old"}
 
 
 def test_restore_of_one_file_brings_back_only_its_directories(directory):

@@ -9,6 +9,8 @@
 namespace exnode::meta {
 namespace {
 
+constexpr uint32_t kMovedInodeFormatVersion = 5;
+
 using Change = pb::FileChange;
 using Record = pb::NamespaceTransaction;
 
@@ -38,6 +40,10 @@ void append_inode_change(CommandContext& context, Change::Kind kind, const pb::I
   append_change(context, change);
 }
 
+bool has_several_names(const pb::Inode& inode) {
+  return !S_ISDIR(inode.mode()) && inode.link_count() > 1;
+}
+
 void record_stored_inode(CommandContext& context, const InodeStored& stored) {
   if (context.format_version < op::kChangeFeedFormatVersion) return;
   const pb::Inode& inode = stored.inode;
@@ -45,10 +51,17 @@ void record_stored_inode(CommandContext& context, const InodeStored& stored) {
     append_inode_change(context, Change::KIND_WRITE, inode);
   } else if (stored.change == InodeChange::kAttributes) {
     append_inode_change(context, Change::KIND_ATTRIBUTES, inode);
-  } else if (stored.change == InodeChange::kLinks && !S_ISDIR(inode.mode()) &&
-             inode.link_count() > 1) {
+  } else if (stored.change == InodeChange::kLinks && has_several_names(inode)) {
     append_inode_change(context, Change::KIND_LINKS_CHANGED, inode);
   }
+}
+
+/// The other shard may have recorded the rename before this one recorded a change under the old
+/// name.
+void record_moved_inode(CommandContext& context, const InodeMoved& moved) {
+  if (context.format_version < kMovedInodeFormatVersion) return;
+  const pb::Inode inode = find_inode(context.store, moved.inode).value();
+  if (!has_several_names(inode)) append_inode_change(context, Change::KIND_LINKS_CHANGED, inode);
 }
 
 Change make_entry_change(Change::Kind kind, const EntryChange& entry) {
@@ -100,6 +113,7 @@ void record_removed_entry(CommandContext& context, const EntryRemoved& entry) {
 
 void register_change_recorder(Registry& registry) {
   subscribe_to_mutation<InodeStored>(registry.hooks, record_stored_inode);
+  subscribe_to_mutation<InodeMoved>(registry.hooks, record_moved_inode);
   subscribe_to_mutation<EntryAdded>(registry.hooks, record_added_entry);
   subscribe_to_mutation<EntryRemoved>(registry.hooks, record_removed_entry);
 }

@@ -249,7 +249,9 @@ class StageRunner {
     };
     for (const auto* entry : {&record_.source(), &record_.target()}) {
       if (!entry->is_resolved()) continue;
-      TRY(check_inode(entry->directory(), /*is_append=*/entry->inode() == 0));
+      const bool is_partial_copy = context_.format_version >= op::kPartialCopyFormatVersion &&
+                                   entry->name().starts_with(op::kPartialCopyPrefix);
+      TRY(check_inode(entry->directory(), /*is_append=*/entry->inode() == 0 || is_partial_copy));
       TRY(check_inode(entry->inode(), /*is_append=*/false));
     }
     return {};
@@ -497,6 +499,7 @@ class StageRunner {
     // Within one directory there is no rename lock, so a later move may have come first.
     if (S_ISDIR(inode.mode()) && record_.holds_rename_lock()) inode.set_parent(entry.directory());
     record_name(inode, entry);
+    if (!is_local(entry.directory())) moved_inodes_.push_back(id);
   }
 
   /// `new_entry` is empty if the link is removed.
@@ -549,6 +552,7 @@ class StageRunner {
     for (const EntryChange& entry : removed_entries_)
       publish_mutation(context_, EntryRemoved{entry});
     for (const EntryChange& entry : added_entries_) publish_mutation(context_, EntryAdded{entry});
+    for (const InodeId inode : moved_inodes_) publish_mutation(context_, InodeMoved{inode});
     return changed_inodes;
   }
 
@@ -559,6 +563,7 @@ class StageRunner {
   bool has_checked_inodes_ = false;
   std::vector<EntryChange> added_entries_;
   std::vector<EntryChange> removed_entries_;
+  std::vector<InodeId> moved_inodes_;
 };
 
 }  // namespace

@@ -154,13 +154,17 @@ Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest comma
     removal_id = options.removal().id();
     removed_inode = state.entries(0).inode();
     if (removal_id == 0) return {};
-    // A process's journals and lock files, and a directory that had no other files, are a removal
-    // of their own.
+    // Each of a process's journals and lock files, and each directory that had no other files, is a
+    // removal of its own: nothing tells which of them were one state.
     const uint64_t temporary_id = RemovalTracker::make_temporary_id(removal_id);
-    if (change.is_directory() ? removals.find_pass(removed_inode, removal_id) == 0 &&
-                                    removals.find_pass(removed_inode, temporary_id) != 0
-                              : removals.is_temporary_file(directory, removed_inode, is_own_thread))
-      options.mutable_removal()->set_id(removal_id = temporary_id);
+    if (change.is_directory()
+            ? removals.find_pass(removed_inode, removal_id) == 0 &&
+                  removals.find_pass(removed_inode, temporary_id) != 0
+            : removals.is_temporary_file(directory, removed_inode, is_own_thread)) {
+      removal_id = temporary_id;
+      options.mutable_removal()->set_id(
+          RemovalTracker::make_temporary_id(temporary_id + removed_inode));
+    }
     options.mutable_removal()->set_pass(
         removals.record_removal(directory, removal_id, Clock::now(), is_own_thread));
     options.set_content_pass(removals.find_pass(removed_inode, removal_id));

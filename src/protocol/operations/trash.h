@@ -12,8 +12,10 @@ inline constexpr uint32_t kTrashFormatVersion = 4;
 inline constexpr uint32_t kTrashRemovalFormatVersion = 5;
 inline constexpr Duration kMinTrashPeriod = 1s;
 inline constexpr Duration kMaxTrashPeriod = std::chrono::days(3650);
-/// Begins the name of a copy that is still being written. The trash does not keep such a name.
+/// Begins the name of a copy that is still being written. The trash does not keep such a name, and
+/// from kPartialCopyFormatVersion an append-only directory may lose it.
 inline constexpr std::string_view kPartialCopyPrefix = ".exnode-partial-";
+inline constexpr uint32_t kPartialCopyFormatVersion = 5;
 /// Bounds PurgeTrashRequest, ExpireTrashRequest and TrashControl.Restore.
 inline constexpr int kMaxTrashBatch = 128;
 

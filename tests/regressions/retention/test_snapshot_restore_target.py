@@ -4,8 +4,7 @@ import os
 
 import pytest
 
-from support import (USER_ID, create_directory, format_result, known_bug, make_depot_option,
-                     run_command)
+from support import USER_ID, create_directory, format_result, make_depot_option, run_command
 
 
 def create_cluster(cluster):
@@ -40,7 +39,6 @@ def test_restore_into_append_only_directory(cluster, flag):
     assert sorted(os.listdir(logs)) == ["audit", "audit.old"], format_result(result)
 
 
-@known_bug("NT2")
 def test_user_restores_into_append_only_home(cluster):
     """The owner of an append-only directory needs no right in the directory above."""
     home = create_directory(create_cluster(cluster) / "home", USER_ID)
@@ -50,3 +48,7 @@ def test_user_restores_into_append_only_home(cluster):
     result = cluster.run_exnode("snapshot", "restore", "daily", home / "audit", "--to",
                                 home / "audit.old", user=USER_ID, check=False)
     assert sorted(os.listdir(home)) == ["audit", "audit.old"], format_result(result)
+    for script in "rm audit.old", "mv audit .exnode-partial-0", \
+                  "touch .exnode-partial-1; mv .exnode-partial-1 audit":
+        result = run_command("sh", "-ec", script, user=USER_ID, cwd=home, check=False)
+        assert "not permitted" in result.stderr, f"{script=}, {format_result(result)}"

@@ -13,6 +13,14 @@ for _ in range(3):
     database.execute("insert into results values (1)")
 os.remove("data.csv")
 """
+OWN_DATABASE_SCRIPT = """
+import os, sqlite3
+os.mkdir("work")
+database = sqlite3.connect("work/db")
+database.executescript("begin; create table results(value); insert into results values (1); commit")
+database.close()
+os.remove("work/db")
+"""
 GIT = "git -c user.name=a -c user.email=a@example.org"
 
 
@@ -46,3 +54,16 @@ def test_database_keeps_its_commits_after_restore(cluster, journal_mode):
     cluster.run_exnode("trash", "restore", ".", "--removal", entry["removal"])
     row_count = int(run_command("sqlite3", root / "db", "select count(*) from results").stdout)
     assert row_count == 3, f"{row_count=}"
+
+
+@pytest.mark.parametrize("last_line", [pytest.param("os.rmdir('work')", id="removed_directory"),
+                                       pytest.param("", id="kept_directory")])
+def test_own_database_returns_without_its_journal(cluster, last_line):
+    """The process has created and removed both files without a listing."""
+    root = create_cluster(cluster)
+    cluster.run_exnode("trash", "enable", ".")
+    run_command("/usr/bin/python3", "-c", OWN_DATABASE_SCRIPT + last_line, cwd=root)
+    entry, = cluster.query_json("trash", "list", "work/db")["entries"]
+    cluster.run_exnode("trash", "restore", "work", "--removal", entry["removal"])
+    assert [path.name for path in root.glob("work/*")] == ["db"]
+    assert run_command("sqlite3", root / "work/db", "select * from results").stdout == "1\n"

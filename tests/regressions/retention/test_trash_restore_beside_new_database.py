@@ -29,3 +29,18 @@ def test_restore_leaves_live_database_unchanged(cluster, outcome):
     cluster.run_exnode("trash", "restore", "work", check=False)
     rows = run_command("sqlite3", root / "work/db", "select * from results", check=False).stdout
     assert rows == "new\n", f"{rows=}"
+
+
+@pytest.mark.parametrize("removal", ["rm -r work", "rm work/data/*"])
+def test_restore_mixes_no_removal_with_new_files(cluster, removal):
+    """An old index does not return beside a new table, whatever their names are."""
+    cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(3))
+    cluster.run_exnode("trash", "enable", ".")
+    root = cluster.mounts[0]
+    run_command("sh", "-ec", "mkdir -p work/data; echo old | tee work/data/index work/data/table; "
+                f"{removal}; mkdir -p work/data; echo new > work/data/table", cwd=root)
+    result = cluster.run_exnode("trash", "restore", "work", check=False)
+    assert result.returncode == 1 and "work/data/table exists" in result.stderr, result.stderr
+    assert [path.name for path in root.glob("work/data/*")] == ["table"]
+    cluster.run_exnode("trash", "restore", "work", "--to", "copy")
+    assert [path.read_text() for path in root.glob("copy/data/*")] == ["old\n"] * 2

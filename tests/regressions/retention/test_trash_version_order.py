@@ -5,7 +5,7 @@ import struct
 
 import pytest
 
-from support import known_bug, make_depot_option, run_command
+from support import make_depot_option, run_command
 
 
 def set_clock_offset(cluster, offset_seconds):
@@ -29,7 +29,6 @@ def test_restore_takes_newest_version(cluster, offset_seconds):
     assert content == "new\n", f"{content=}"
 
 
-@known_bug("NT17", is_race=True)
 def test_repeated_restore_adds_no_older_tree(cluster):
     cluster.environment = os.environ | {"LD_PRELOAD": str(cluster.binary.parent / "fault_shim.so")}
     cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(3))

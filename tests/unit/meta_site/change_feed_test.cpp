@@ -85,14 +85,15 @@ TEST_F(ChangeFeedTest, OmitsPoliciesAndAccessTimes) {
   EXPECT_THAT(list_changes(start), IsEmpty());
 }
 
-TEST_F(ChangeFeedTest, RenameBetweenShardsIsRecordedByItsTarget) {
+TEST_F(ChangeFeedTest, RenameBetweenShardsIsRecordedByItsTargetAndItsInode) {
   const InodeId source = create_directory(kRootInode, "source", 1);
   const InodeId target = create_directory(kRootInode, "target", 2);
   create_file(source, "old");
   const auto source_start = get_position(1);
   const auto target_start = get_position(2);
   ASSERT_EQ(rename(source, "old", target, "new"), 0);
-  EXPECT_THAT(list_changes(source_start, 1), ElementsAre("KIND_ATTRIBUTES source"));
+  EXPECT_THAT(list_changes(source_start, 1),
+              ElementsAre("KIND_ATTRIBUTES source", "KIND_LINKS_CHANGED new"));
   EXPECT_THAT(list_changes(target_start, 2), ElementsAre("KIND_RENAME new old"));
 }
 
