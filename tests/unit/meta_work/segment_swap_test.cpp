@@ -161,6 +161,21 @@ TEST_F(SegmentSwapTest, FileWithBytesInAnotherSegmentIsFinished) {
   EXPECT_EQ(copied_bytes_, kFileCount * kFileSize + kMiB);
 }
 
+TEST_F(SegmentSwapTest, SwapThatEndsDuringAFilesOtherCopyDelaysNoJob) {
+  const PackedSegment packed = create_packed_files({tree_});
+  write_range(packed.files[0], kFileSize, kMiB);
+  const pb::Claim segment_claim = claim_segment_swap();
+  const pb::Claim file_claim = poll_claim(0);
+  ASSERT_TRUE(file_claim.has_copy());
+
+  execute_claim(0, segment_claim);
+  execute_available_claims();
+  execute_claim(0, file_claim);
+
+  EXPECT_EQ(run_job(job_, 3 * kTickInterval).state(), pb::Job::STATE_SUCCEEDED);
+  EXPECT_EQ(count_migrated(packed.files, kCapacity), kFileCount);
+}
+
 TEST_F(SegmentSwapTest, WritesAndUnlinksDuringTheCopyDoNotCancelIt) {
   const PackedSegment packed = create_packed_files({tree_});
   const pb::Claim claim = claim_segment_swap();

@@ -118,6 +118,8 @@ void QueuePlanner::load_released_tasks(const Reader& store, OrderBuilder& builde
     const auto inode = segment_swaps_.take_released_inode();
     if (!inode) return;
     builder.spend_budget(1);
+    if (const auto pass = passes_.find(*inode); pass != passes_.end())
+      pass->second.has_missed_release = true;
     if (const auto task = tasks.find_task(*inode)) start_pass(*inode, *task);
   }
 }
@@ -136,7 +138,7 @@ void QueuePlanner::finish_segment_swap(SegmentId segment, bool has_failed) {
             .second) {
       completed_inodes_.push_back(inode);
     } else {
-      schedule_retry(inode);
+      segment_swaps_.release_inode(inode);
     }
   }
 }
@@ -328,8 +330,10 @@ void QueuePlanner::end_pass_if_done(InodeId inode) {
   if (pass.claimed_range_count > 0 || !pass.is_planned()) return;
   if (pass.has_misplaced_extent) repair_wait_deadline_ = context_.get_time() + 2 * kRetryDelay;
   if (pass.has_unreadable_range || pass.has_misplaced_extent || pass.awaits_segment_swap) {
+    const bool can_restart = pass.has_missed_release && !pass.has_unreadable_range;
     erase_pass(inode);
-    if (!segment_swaps_.is_waiting(inode)) schedule_retry(inode);
+    if (segment_swaps_.is_waiting(inode)) return;
+    can_restart ? segment_swaps_.release_inode(inode) : schedule_retry(inode);
   } else {
     completed_inodes_.push_back(inode);
   }

@@ -85,6 +85,7 @@ class QueuePlanner {
     bool has_lost_range = false;
     bool has_misplaced_extent = false;  ///< Another pass must confirm its repair.
     bool awaits_segment_swap = false;   ///< Another pass must follow that swap.
+    bool has_missed_release = false;    ///< That swap ended during the pass.
     bool is_segment_swapped = false;    ///< A segment swap has done all its work.
     bool is_dropped = false;            ///< It ended with unexamined ranges.
     uint64_t counted_bytes = 0;         ///< Of its task.

@@ -41,6 +41,7 @@ class SegmentSwapPlanner {
 
   /// Returns the next file that has stopped waiting and may still have a task.
   std::optional<InodeId> take_released_inode();
+  void release_inode(InodeId inode) { released_inodes_.push_back(inode); }
   bool has_released_inodes() const { return !released_inodes_.empty(); }
   /// Returns the lowest waiting or released inode, or kNoInode.
   InodeId get_first_inode() const;
