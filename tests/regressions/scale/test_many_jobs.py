@@ -5,18 +5,15 @@ import time
 import pytest
 
 from many_mounts import count_events, create_cluster, list_role_processes, read_cpu_seconds
-from support import USER_ID, create_directory, create_file, measure_seconds
+from support import USER_ID, create_directory, create_file, measure_seconds, wait_until
 
 JOB_COUNT, SHARD_COUNT, SAMPLE_SECONDS = 64, 24, 5
 MAX_REQUESTS_PER_SECOND = 1000
 
 
-@pytest.mark.scale
-@pytest.mark.parametrize("action", [pytest.param("pause", id="paused_jobs"),
-                                    pytest.param("cancel", id="control_cancelled_jobs")])
-def test_paused_jobs_cause_no_polling(cluster, action):
-    """One user's 64 paused jobs, of one file each, leave the metadata nodes idle."""
-    create_cluster(cluster, 1, f"--meta-shards={SHARD_COUNT}")
+def create_cluster_with_jobs(cluster, shard_count, action):
+    """Applies `action` to each of JOB_COUNT recursive jobs, and leaves the migrator stopped."""
+    create_cluster(cluster, 1, f"--meta-shards={shard_count}")
     cluster.run_exnode("policy", "create", "coded", "--tier", "ssd", "--coding", "2+2")
     cluster.stop_processes("migrator0")  # No job ends before its pause.
     for index in range(JOB_COUNT):
@@ -25,6 +22,28 @@ def test_paused_jobs_cause_no_polling(cluster, action):
         job = cluster.query_json("migrate", directory, "--policy", "coded", "--recursive",
                                  user=USER_ID)
         cluster.run_exnode("job", action, job["jobs"][0], user=USER_ID)
+
+
+@pytest.mark.scale
+def test_resumed_jobs_share_their_tables(cluster):
+    """A new leader sends the job table to a shard a few times, and not once for each job."""
+    create_cluster_with_jobs(cluster, 4, "pause")
+    cluster.kill_processes(list_role_processes(cluster, "meta"))
+    cluster.start_processes(list_role_processes(cluster, "meta"))
+
+    def count_requests():
+        return count_events(cluster, list_role_processes(cluster, "meta"))
+
+    assert wait_until(lambda: count_requests()["get_job_progress"] >= 4 * JOB_COUNT, 60)
+    assert 0 < count_requests()["set_shard_jobs"] < JOB_COUNT
+
+
+@pytest.mark.scale
+@pytest.mark.parametrize("action", [pytest.param("pause", id="paused_jobs"),
+                                    pytest.param("cancel", id="control_cancelled_jobs")])
+def test_paused_jobs_cause_no_polling(cluster, action):
+    """One user's 64 paused jobs, of one file each, leave the metadata nodes idle."""
+    create_cluster_with_jobs(cluster, SHARD_COUNT, action)
     cluster.start_process("migrator0")
     time.sleep(3)
     meta_processes = list_role_processes(cluster, "meta")

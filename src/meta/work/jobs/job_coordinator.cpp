@@ -44,18 +44,20 @@ void JobCoordinator::tick() {
 }
 
 void JobCoordinator::handle_event(const std::any& event) {
-  update_run(std::any_cast<const JobChanged&>(event).job);
+  const auto snapshot = context_.get_snapshot();
+  update_run(std::any_cast<const JobChanged&>(event).job, *snapshot, load_job_table(*snapshot));
 }
 
 void JobCoordinator::resume_jobs() {
-  const pb::JobTable table = load_job_table(*context_.get_snapshot());
-  for (const pb::JobSpec& spec : table.jobs()) update_run(spec.id());
-  for (const pb::JobSpec& spec : table.ended_jobs()) update_run(spec.id());
+  const auto snapshot = context_.get_snapshot();
+  const pb::JobTable table = load_job_table(*snapshot);
+  for (const pb::JobSpec& spec : table.jobs()) update_run(spec.id(), *snapshot, table);
+  for (const pb::JobSpec& spec : table.ended_jobs()) update_run(spec.id(), *snapshot, table);
   if (table.last_job() == 0) return;
   // The previous leader may have ended a job without telling its shards.
   pb::JobSpec all_shards;
   all_shards.set_is_recursive(true);
-  runs_[0] = std::make_shared<JobRun>(context_, all_shards, std::vector<InodeId>());
+  runs_[0] = std::make_shared<JobRun>(context_, tables_, all_shards, std::vector<InodeId>());
   runs_[0]->announce_end();
 }
 
@@ -96,9 +98,7 @@ void JobCoordinator::report_lost_job() {
                       });
 }
 
-void JobCoordinator::update_run(JobId id) {
-  const auto snapshot = context_.get_snapshot();
-  const pb::JobTable table = load_job_table(*snapshot);
+void JobCoordinator::update_run(JobId id, const Reader& snapshot, const pb::JobTable& table) {
   const auto spec = std::ranges::find(table.jobs(), id, &pb::JobSpec::id);
   const auto run = runs_.find(id);
   if (spec == table.jobs().end()) {
@@ -106,7 +106,8 @@ void JobCoordinator::update_run(JobId id) {
     const auto ended_spec = std::ranges::find(table.ended_jobs(), id, &pb::JobSpec::id);
     if (ended_spec != table.ended_jobs().end()) {
       if (run == runs_.end()) {
-        runs_[id] = std::make_shared<JobRun>(context_, *ended_spec, std::vector<InodeId>());
+        runs_[id] =
+            std::make_shared<JobRun>(context_, tables_, *ended_spec, std::vector<InodeId>());
       }
       return runs_[id]->finalize_job();
     }
@@ -115,9 +116,9 @@ void JobCoordinator::update_run(JobId id) {
     return run->second->announce_end();
   }
   if (run != runs_.end()) return run->second->announce_change();
-  const pb::StoredJob stored = load_job(*snapshot, Caller(), id).value();
+  const pb::StoredJob stored = load_job(snapshot, Caller(), id).value();
   std::vector<InodeId> roots(stored.roots().begin(), stored.roots().end());
-  runs_[id] = std::make_shared<JobRun>(context_, *spec, std::move(roots));
+  runs_[id] = std::make_shared<JobRun>(context_, tables_, *spec, std::move(roots));
   runs_[id]->advance();
 }
 

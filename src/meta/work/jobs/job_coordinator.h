@@ -34,12 +34,14 @@ class JobCoordinator : public LeaderService {
   void reconcile_shard_jobs();
   /// Tells shard 0 of a job ID that this shard has seen and shard 0 has lost.
   void report_lost_job();
-  void update_run(JobId id);
+  /// `table` is that of `snapshot`.
+  void update_run(JobId id, const Reader& snapshot, const pb::JobTable& table);
   Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
   /// Answers the waiters whose deadline has passed, and those of `ended_job`.
   void answer_waiters(JobId ended_job);
 
   LeaderContext& context_;
+  JobTableSender tables_{context_};
   const TimePoint counter_deadline_;
   bool has_counters_ = false;
   std::vector<std::move_only_function<void()>> deferred_calls_;

@@ -19,8 +19,9 @@ constexpr Duration kMaxIdlePollInterval = 60s;
 
 }  // namespace
 
-JobRun::JobRun(LeaderContext& context, pb::JobSpec spec, std::vector<InodeId> roots)
-    : context_(context), spec_(std::move(spec)) {
+JobRun::JobRun(LeaderContext& context, JobTableSender& tables, pb::JobSpec spec,
+               std::vector<InodeId> roots)
+    : context_(context), tables_(tables), spec_(std::move(spec)) {
   const uint32_t shard_count = context.get_cluster()->get_shard_count();
   for (const InodeId root : roots) {
     // A root on a shard that does not exist is skipped like a deleted one.
@@ -40,8 +41,7 @@ void JobRun::announce_change() {
   for (auto& [shard, part] : parts_) {
     if (std::exchange(part.is_table_stale, true) || !part.is_call_pending) continue;
     // A pause must not wait for the end of a long poll. send_table confirms the delivery later.
-    context_.call_shard(op::kSetShardJobs, shard, load_job_table(*context_.get_snapshot()),
-                        [](const Result<pb::Empty>&) {});
+    tables_.send_table(shard, [](const Result<pb::Empty>&) {});
   }
   advance();
 }
@@ -184,29 +184,35 @@ bool JobRun::is_stage_over() {
   }
 }
 
+template <typename Reply, typename Handler>
+auto JobRun::start_part_call(ShardId shard, Handler handler) {
+  parts_.at(shard).is_call_pending = true;
+  return [run = shared_from_this(), shard, handler](const Result<Reply>& reply) {
+    Part& part = run->parts_.at(shard);
+    part.is_call_pending = false;
+    if (reply) {
+      handler(part, *reply);
+    } else {
+      part.has_failed_call = true;
+      part.is_table_stale = true;
+      part.delay_reason = fmt::format("shard {} is unavailable: {}", shard, reply.error());
+    }
+    run->advance();
+  };
+}
+
 template <typename Request, typename Reply, typename Handler>
 void JobRun::call_part(const op::Operation<Request, Reply>& operation, ShardId shard,
                        const Request& request, Handler handler) {
-  parts_.at(shard).is_call_pending = true;
-  context_.call_shard(
-      operation, shard, request, [run = shared_from_this(), shard, handler](Result<Reply> reply) {
-        Part& part = run->parts_.at(shard);
-        part.is_call_pending = false;
-        if (reply) {
-          handler(part, *reply);
-        } else {
-          part.has_failed_call = true;
-          part.is_table_stale = true;
-          part.delay_reason = fmt::format("shard {} is unavailable: {}", shard, reply.error());
-        }
-        run->advance();
-      });
+  context_.call_shard(operation, shard, request, start_part_call<Reply>(shard, handler));
 }
 
 void JobRun::send_table(ShardId shard, Part& part) {
   part.is_table_stale = false;
-  call_part(op::kSetShardJobs, shard, load_job_table(*context_.get_snapshot()),
-            [](Part& answered_part, const pb::Empty&) { answered_part.delay_reason.clear(); });
+  tables_.send_table(shard,
+                     start_part_call<pb::Empty>(shard, [](Part& answered_part, const pb::Empty&) {
+                       answered_part.delay_reason.clear();
+                     }));
 }
 
 void JobRun::send_roots(ShardId shard, const Part& part) {

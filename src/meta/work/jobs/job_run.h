@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "meta/leader_service.h"
+#include "meta/work/jobs/job_table_sender.h"
 #include "meta/work/queues/task_queue.h"
 
 namespace exnode::meta {
@@ -18,7 +19,8 @@ namespace exnode::meta {
 class JobRun : public std::enable_shared_from_this<JobRun> {
  public:
   /// `roots` is sorted.
-  JobRun(LeaderContext& context, pb::JobSpec spec, std::vector<InodeId> roots);
+  JobRun(LeaderContext& context, JobTableSender& tables, pb::JobSpec spec,
+         std::vector<InodeId> roots);
 
   /// Issues the calls that are due. With `is_tick`, also retries failures and refreshes counters.
   void advance(bool is_tick = false);
@@ -94,6 +96,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   template <typename Request, typename Reply, typename Handler>
   void call_part(const op::Operation<Request, Reply>& operation, ShardId shard,
                  const Request& request, Handler handler);
+  /// Marks the call of `shard` as pending, and returns the callback that passes its reply on.
+  template <typename Reply, typename Handler>
+  auto start_part_call(ShardId shard, Handler handler);
   void send_table(ShardId shard, Part& part);
   void send_roots(ShardId shard, const Part& part);
   void wait_for_part(ShardId shard, Part& part);
@@ -101,6 +106,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void check_wave(Part& part, const pb::JobProgress& progress);
 
   LeaderContext& context_;
+  JobTableSender& tables_;
   const pb::JobSpec spec_;
   std::map<ShardId, Part> parts_;
   Phase phase_ = Phase::kAnnounce;
