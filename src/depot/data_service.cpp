@@ -237,6 +237,17 @@ Result<std::shared_ptr<const DataService::Membership>> DataService::check_depot_
   return membership_;
 }
 
+uint64_t DataService::measure_request_rate() {
+  const std::lock_guard lock(membership_mutex_);
+  const uint64_t count = request_count_ - rate_window_start_count_;
+  const TimePoint now = Clock::now();
+  const Duration duration = now - rate_window_start_time_;
+  if (duration < 1s) return std::max(count, previous_window_rate_);
+  rate_window_start_time_ = now;
+  rate_window_start_count_ = request_count_;
+  return previous_window_rate_ = count * 1000 / (duration / 1ms);
+}
+
 template <typename Request>
 Status DataService::check_request(const Request& request, CapabilityRight right, size_t size) {
   const auto membership = TRY(check_depot_id(request.depot()));
@@ -285,6 +296,11 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
 
 void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest request,
                               Buffer /*payload*/, rpc::Responder<pb::ReadReply> responder) {
+  if (request.asks_for_request_rate() && check_depot_id(request.depot())) {
+    pb::ReadReply reply;
+    reply.set_request_rate(measure_request_rate());
+    return responder.respond(reply);
+  }
   const size_t size = request.length();
   if (const Status status = check_request(request, CapabilityRight::kRead, size); !status) {
     return responder.respond(std::unexpected(status.error()));

@@ -67,6 +67,9 @@ class DataService {
   bool is_revoked(const rpc::Identity& peer);
   Result<std::shared_ptr<const Membership>> check_depot_id(DepotId depot_id,
                                                            bool is_from_client = true);
+  /// Returns the clients' requests in about the last second, or since the last call if that is
+  /// older.
+  uint64_t measure_request_rate();
   Result<pb::PingDepotReply> answer_ping(const pb::PingDepotRequest& request);
   template <typename Request>
   Status check_request(const Request& request, CapabilityRight right, size_t size);
@@ -87,7 +90,11 @@ class DataService {
   const uint64_t instance_id_ = generate_random_id();
   InheritingMutex membership_mutex_;
   std::shared_ptr<const Membership> membership_;
-  uint64_t request_count_ = 0;  // Also under membership_mutex_.
+  // Also under membership_mutex_.
+  uint64_t request_count_ = 0;
+  TimePoint rate_window_start_time_;
+  uint64_t rate_window_start_count_ = 0;
+  uint64_t previous_window_rate_ = 0;
   ShardClocks shard_clocks_;
   ExpectedFragments expected_fragments_;
   CancelledReads cancelled_reads_;

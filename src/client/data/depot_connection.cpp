@@ -170,11 +170,14 @@ void DepotConnection::start_position_sync(const pb::AppendRequest& request, Dura
 }
 
 void DepotConnection::start_probe(const SlowDepotDetector::Probe& probe) {
+  pb::ReadRequest request = make_probe_request(id_);
+  request.set_asks_for_request_rate(true);
   get_lane(Transfer::kUrgentRead, pb::PRIORITY_FOREGROUND)
-      .channel->call_async(kDepotRead, make_probe_request(id_), kMaxStallTimeout,
+      .channel->call_async(kDepotRead, request, kMaxStallTimeout,
                            [detector = detector_, probe](const Result<pb::ReadReply>& reply) {
                              if (!is_connection_failure(reply))
-                               detector->record_reply(probe, Clock::now());
+                               detector->record_reply(probe, Clock::now(),
+                                                      reply ? reply->request_rate() : 0);
                            });
 }
 

@@ -13,6 +13,7 @@
 #include "client/data/reachability_reporter.h"
 #include "client/latency_reporter.h"
 #include "client/meta/meta_client.h"
+#include "common/random.h"
 #include "exnode/placement.h"
 
 namespace exnode::client {
@@ -73,7 +74,8 @@ class DepotPool {
   bool encrypt_remote_data_;
   std::string host_;
   const std::shared_ptr<AppendCongestion> congestion_ = std::make_shared<AppendCongestion>();
-  const std::shared_ptr<SlowDepotDetector> detector_ = std::make_shared<SlowDepotDetector>();
+  const std::shared_ptr<SlowDepotDetector> detector_ =
+      std::make_shared<SlowDepotDetector>(generate_random_id());
   std::vector<DepotId> slow_depots_;  ///< Only check_slow_depots() uses it.
   HedgeLimiter hedge_limiter_;
   OverloadDetector overload_detector_;

@@ -16,6 +16,9 @@ constexpr Duration kReplyTimeout = 1200ms;
 /// A slow depot's rounds are at most this far apart, which bounds the probes from 2,000 clients.
 constexpr Duration kMaxRecheckInterval = 4s;
 constexpr Duration kClearedInterval = 2s;
+/// A busy depot has this many requests a second, and kPeerFactor times as many as the best one.
+constexpr uint64_t kMinBusyRequestRate = 1000;
+constexpr Duration kBusyInterval = 30s;
 
 }  // namespace
 
@@ -58,12 +61,17 @@ void SlowDepotDetector::start_round(TimePoint now, const PeerLister& list_peers)
 }
 
 void SlowDepotDetector::finish_round(TimePoint now) {
-  int best_late_count = kProbesPerRound;
-  for (const Tally& tally : std::views::values(tallies_)) {
-    best_late_count =
-        std::min(best_late_count, tally.late_count + kProbesPerRound - tally.reply_count);
-  }
+  const auto count_missed_probes = [](const Tally& tally) {
+    return tally.late_count + kProbesPerRound - tally.reply_count;
+  };
+  const Tally best = std::ranges::min(std::views::values(tallies_), {}, count_missed_probes);
+  const int best_late_count = count_missed_probes(best);
   for (const auto& [depot, tally] : std::exchange(tallies_, {})) {
+    if (count_missed_probes(tally) >= kMinLateCount &&
+        tally.request_rate >= std::max(kMinBusyRequestRate, kPeerFactor * best.request_rate)) {
+      depots_[depot] = {.next_round_time = now + kBusyInterval};
+      continue;
+    }
     const bool is_slow = tally.reply_count == kProbesPerRound &&
                          tally.late_count >= std::max(kMinLateCount, kPeerFactor * best_late_count);
     DepotState& state = depots_[depot];
@@ -92,11 +100,12 @@ std::vector<SlowDepotDetector::Probe> SlowDepotDetector::tick(TimePoint now,
   return probes;
 }
 
-void SlowDepotDetector::record_reply(const Probe& probe, TimePoint now) {
+void SlowDepotDetector::record_reply(const Probe& probe, TimePoint now, uint64_t request_rate) {
   const std::lock_guard lock(mutex_);
   const auto tally = tallies_.find(probe.depot);
   if (probe.round != round_ || tally == tallies_.end()) return;
   ++tally->second.reply_count;
+  tally->second.request_rate = std::max(tally->second.request_rate, request_rate);
   if (now - probe.send_time >= kLateLatency) ++tally->second.late_count;
 }
 

@@ -24,7 +24,8 @@ class SlowDepotDetectorTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;
          now_ += SlowDepotDetector::kTickInterval) {
       for (; !replies_.empty() && replies_.begin()->first <= now_; replies_.erase(replies_.begin()))
-        detector_.record_reply(replies_.begin()->second, replies_.begin()->first);
+        detector_.record_reply(replies_.begin()->second, replies_.begin()->first,
+                               request_rates_[replies_.begin()->second.depot]);
       for (const DepotId depot : faulty_depots) detector_.record_reply_gap(depot, 180ms);
       for (const auto& probe :
            detector_.tick(now_, [](DepotId) { return std::vector<DepotId>{1, 2, 3, 4, 5, 6}; })) {
@@ -38,8 +39,22 @@ class SlowDepotDetectorTest : public testing::Test {
   SlowDepotDetector detector_;
   TimePoint now_{1h};
   std::multimap<TimePoint, SlowDepotDetector::Probe> replies_;
+  std::map<DepotId, uint64_t> request_rates_;
   int probe_count_ = 0;
 };
+
+TEST_F(SlowDepotDetectorTest, DepotWithFarMoreRequestsThanItsPeersIsNotSlowAndRarelyProbed) {
+  request_rates_ = {{1, 500}, {2, 500}, {3, 3000}, {4, 500}, {5, 500}, {6, 500}};
+  for (int second = 0; second < 60; ++second) {
+    run_for(1s, {3});
+    ASSERT_THAT(detector_.list_slow_depots(1), IsEmpty());
+  }
+  EXPECT_EQ(probe_count_, 4 * SlowDepotDetector::kProbesPerRound);
+
+  for (auto& [depot, rate] : request_rates_) rate = 3000;
+  run_for(35s, {3});
+  EXPECT_THAT(detector_.list_slow_depots(2), ElementsAre(3));
+}
 
 TEST_F(SlowDepotDetectorTest, FindsAStutteringDepotUntilItRecovers) {
   run_for(10s, {});
