@@ -1,6 +1,8 @@
 """SC2: many mounts connect to the same three busy depots at the same instant."""
 
 import collections
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -14,8 +16,13 @@ MOUNT_COUNT = 200
 CONTENT = make_content("library", 16 * KIB)
 
 
-def fail_connections(cluster):
-    """Restarts the depots, after each mount has failed to read from them."""
+def signal_mounts(mount_processes, signal_number):
+    for process in mount_processes:
+        os.kill(process["pid"], signal_number)
+
+
+def fail_connections(cluster, mount_processes):
+    """Restarts the depots after each mount has failed to read, and leaves the mounts paused."""
     (cluster.mounts[0] / "unread").write_bytes(CONTENT)
     depots = list_role_processes(cluster, "depot")
     cluster.kill_processes(depots)
@@ -23,6 +30,7 @@ def fail_connections(cluster):
                                 stderr=subprocess.DEVNULL) for mount in cluster.mounts]
     for reader in readers:
         check_precondition(reader.wait(120) != 0, "a read without depots has succeeded")
+    signal_mounts(mount_processes, signal.SIGSTOP)
     cluster.start_processes(depots)
 
 
@@ -30,7 +38,7 @@ def fail_connections(cluster):
 @pytest.mark.parametrize("history", ["first_connection", "after_restart",
                                      "control_already_connected"])
 def test_read_waits_for_busy_depots(cluster, history):
-    """Depots that are up and complete handshakes, with 1% of a core each, cause no EIO."""
+    """Depots that are up and complete handshakes, with at most 1% of a core, cause no EIO."""
     cluster.create("--no-throttle", "--depot-capacity=512MiB", "--migrators=0", "--meta-shards=1",
                    "--depots=ssd=3,capacity=0,archive=0", mount_count=MOUNT_COUNT,
                    lease_seconds=120)
@@ -47,14 +55,16 @@ def test_read_waits_for_busy_depots(cluster, history):
         run_workers(lambda index: [(cluster.mounts[index] / name).read_bytes()
                                    for name in warm_names], MOUNT_COUNT)
     (cluster.mounts[0] / "library").write_bytes(CONTENT)
+    mount_processes = list_role_processes(cluster, "mount")
     if history == "after_restart":
-        fail_connections(cluster)
+        fail_connections(cluster, mount_processes)
     depots = list_role_processes(cluster, "depot")
     meta_processes = list_role_processes(cluster, "meta")
     for depot in depots:
         # The weight of the depot's session becomes 15, against 1,024 for a busy loop.
         Path(f"/proc/{depot['pid']}/autogroup").write_text("19")
-    with limit_cpu_share(cluster, depots, competitor_count=1):
+    with limit_cpu_share(cluster, depots, competitor_count=2 if history == "after_restart" else 1):
+        signal_mounts(mount_processes, signal.SIGCONT)
         results = run_simultaneously(read_library, MOUNT_COUNT)
         down_count = count_events(cluster, meta_processes)["depots_down"]
     errors = collections.Counter(error for error, _ in results if error)
