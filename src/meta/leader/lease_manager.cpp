@@ -187,7 +187,7 @@ void LeaseManager::wait_for_revocations(LeaseKey key, Task task) {
 void LeaseManager::wait_for_other_holders(InodeId inode, SessionId session, pb::MetaReply reply,
                                           PendingReply caller) {
   if (term_.is_stopped) return term_.mutex.defer([unanswered = std::move(caller)] {});
-  if (leases_.has_earlier_leases()) {
+  if (leases_.has_earlier_leases() || leases_.expects_late_reports(Clock::now())) {
     auto error = make_error(ErrorCode::kBusy, "shard {} has leases of earlier terms", term_.shard);
     return term_.mutex.defer(bind_reply(std::move(caller), make_reply(std::move(error))));
   }

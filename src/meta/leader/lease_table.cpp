@@ -43,6 +43,7 @@ LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule, size_t
     : schedule_(std::move(schedule)),
       min_round_size_(min_round_size),
       earlier_leases_expiry_(now + kLeaderLeaseDuration),
+      late_report_deadline_(now + 2 * kLeaderLeaseDuration),
       early_changes_expiry_(now + kGenerationPeriod),
       rotation_time_(now + kGenerationPeriod),
       buckets_(kBucketCount) {}
@@ -443,6 +444,10 @@ bool LeaseTable::has_earlier_leases() const {
   return revoking_keys_.contains(make_earlier_terms_key());
 }
 
+bool LeaseTable::expects_late_reports(TimePoint now) const {
+  return late_sessions_.size() >= min_round_size_ && now < late_report_deadline_;
+}
+
 void LeaseTable::wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task) {
   const LeaseKey key{inode};
   const auto round = rounds_.find(inode);
@@ -568,7 +573,8 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
   holder.confirms_inode_revocations = heartbeat.confirms_inode_revocations();
   if (heartbeat.has_dropped_earlier_terms()) {
     end_earlier_leases(holder);
-    late_sessions_.erase(heartbeat.session());
+    if (late_sessions_.erase(heartbeat.session()) > 0)
+      late_report_deadline_ = now + kLeaderLeaseDuration;
   }
   while (!holder.revocations.empty() && holder.first_number <= heartbeat.completed_revocation()) {
     if (holder.complete_count == 0) complete_next_revocation(holder);

@@ -89,6 +89,9 @@ class LeaseTable {
   /// Returns whether no client can serve a value of `key` that has been changed.
   bool is_revocation_complete(const LeaseKey& key) const;
   bool has_earlier_leases() const;
+  /// Returns whether many late clients are still reporting that they have dropped the leases of
+  /// earlier terms. Asking each of them about each changed inode would only delay those reports.
+  bool expects_late_reports(TimePoint now) const;
   /// As wait_for_revocations for the record of `inode`, but ignores the revocations of `caller`,
   /// and includes the live clients that are late in dropping the leases of earlier terms. Requires
   /// that has_earlier_leases is false.
@@ -250,6 +253,7 @@ class LeaseTable {
   std::map<SessionId, Watch> watches_;
   /// These renew, but had not dropped the leases of earlier terms when those ran out.
   absl::btree_set<SessionId> late_sessions_;
+  TimePoint late_report_deadline_;  ///< A lease's duration after their last report.
   /// The first inodes that changed in this term, for the watches that resume an earlier leader's.
   absl::btree_set<InodeId> early_changes_;
   TimePoint early_changes_expiry_;

@@ -169,6 +169,11 @@ void HeartbeatService::tick() {
   int count = 0;
   for (const auto& [deadline, poll] : polls | std::views::reverse) {
     if (poll->is_woken) continue;
+    // Waking so many would take as long as their hold, and add a heartbeat for each.
+    if (poll->request.allows_long_hold() && !poll->sessions.empty()) {
+      polls_.emplace(deadline, poll);
+      continue;
+    }
     const Duration delay = count++ / kAnnouncementBatchSize * kAnnouncementInterval;
     polls_.emplace(std::min(deadline, now + delay), poll);
   }

@@ -161,6 +161,33 @@ TEST_F(RevocationRoundTest, EndedSessionCompletesItsDeferredRevocation) {
   EXPECT_TRUE(*is_visible);
 }
 
+TEST_F(RevocationRoundTest, ManyLateSessionsAreAwaitedWhileTheyKeepReporting) {
+  add_holders(kMinRoundSize + 3, /*may_hold_earlier_leases=*/true);
+  const auto advance_one_second = [&] {
+    exchange_with_all();
+    table_.tick(now_ += 1s);
+  };
+  const auto report_drop = [&](SessionId session) {
+    pb::SessionHeartbeat heartbeat;
+    heartbeat.set_session(session);
+    heartbeat.set_has_dropped_earlier_terms(true);
+    table_.record_heartbeat(heartbeat, true, now_, [] {});
+  };
+  for (SessionId session = 0; session <= 2; ++session) {
+    advance_one_second();
+    if (session > 0) report_drop(session);
+  }
+  EXPECT_FALSE(table_.has_earlier_leases());
+  advance_one_second();
+  EXPECT_TRUE(table_.expects_late_reports(now_));
+  advance_one_second();
+  EXPECT_FALSE(table_.expects_late_reports(now_)) << "they may be waiting for their own commits";
+  report_drop(3);
+  EXPECT_TRUE(table_.expects_late_reports(now_));
+  report_drop(4);
+  EXPECT_FALSE(table_.expects_late_reports(now_)) << "few revocations cost less than the wait";
+}
+
 TEST_F(RevocationRoundTest, WaitersShareTheRevocationsOfLateSessions) {
   constexpr SessionId kCount = 400;
   add_holders(kCount, /*may_hold_earlier_leases=*/true);
