@@ -44,3 +44,34 @@ The hosts were mostly waiting, so coordination sets the limit at this size.
 No call failed in the three power losses above. After a fourth, of all machines under load, every confirmed append and checkpoint and all 32 GB were
 intact, and none of 438,932 calls had returned wrong or stale bytes. The final audit has no verdict: it timed out, since the cluster had not
 recovered from the shared append.
+
+# The second run, at cd20a740
+
+**The question:** do the fixes of SC1 to SC5, which had run with 200 mounts on one machine, hold with 2,000 on separate ones, also through power losses?
+The set-up was the same, on new machines: 330 cores for 12 minutes, or 71 core-hours. The median TCP round trip was 3 ms, and its p99 about 70 ms.
+The hypervisor stole 2 to 37% of the metadata hosts' time, and up to 59% of a client host's. Latencies are the range over windows of 10 s.
+
+| With 2,000 mounts | cba6541 | cd20a740 | Required | Met |
+|---|---|---|---|---|
+| All append once to one file, within 3 s of each other (`O_WRONLY`) | Over 208 s | 6.0 s from the first start to the last end; longest call 5.0 s | 10 s | Yes |
+| The same within 0.04 s (`O_RDWR`) | | 4.0 s | 10 s | Yes |
+| Elections and depots down in those appends | 200; 177 | None; none | None | Yes |
+| Other files' calls in those appends | Median 9 to 25 s | Median 0.1 to 1.9 s, and p99 about ten times the usual | p99 within 2x | **No** |
+| All read the same 100 files | Median 19 s; 53 `EIO` | Median 21 to 24 s; no error in three rounds | No error | Yes |
+| `report_unlinked` for 200 replacing renames a second | 38,000 a second | None | Under 10 for each | Yes |
+| Median `stat` at 1,000 calls a second; it makes two lookups | 14 to 31 ms | 10 to 12 ms, and 14 to 16 ms beside renames | Two round trips, 6 ms | **No** |
+| `exnode status` | 6 s | 0.3 to 0.4 s, with a warning of an impaired depot | 1 s, no false warning | **Partly** |
+| Changes of leader without a fault | | Four times, a node with 25 to 37% stolen time handed over its shards, and got them back within 22 s | None from load | **Unclear** |
+
+| Fault under load | Effect on the jobs |
+|---|---|
+| Power loss of a storage host and a metadata node, for 14 s | p99 1.0 to 1.4 s; longest call 2.3 s |
+| Power loss of all metadata nodes, for 7 s | Longest call 19 s |
+| Power loss of 500 mounts | The others' p99 stayed under 0.8 s |
+
+No call failed, and no read was stale. The final audit found every confirmed append and checkpoint of the 2,000 jobs, both shared files had 2,000 distinct records, and all 32 GB were intact.
+
+Migration, before any of the speed changes, took 30 s to 6+3 (1,060 MB/s, or 18 for each host), 65 s to 10+4 through both power losses, and 69 s back to mirror.
+
+The rig's own shared append follows its 100 reads, which spread the mounts over 15 s; its longest call took 4.5 s. That is an easier case than its name says,
+so the first two rows come from a separate script that starts all mounts at one time. The `O_WRONLY` round began late and unevenly, because the hosts were still receiving that script.
