@@ -124,9 +124,11 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
       continue;
     }
     if (key == client::make_truncation_key(key.inode)) {
-      // The write-back of a dirty page could wait for this mount's own truncation.
-      if (!pages_.may_have_dirty_pages(key.inode))
-        drop_pages(key.inode, hold_until(now + kMaxKernelTimeout));
+      if (pages_.find_open_file(key.inode)) {
+        const TimePoint start_time =
+            std::max(now, synchronizer_.get_kernel_inodes().get_truncation_deadline(key.inode));
+        prepare_truncation(key.inode, hold_until(start_time + kMaxKernelTimeout));
+      }
       continue;
     }
     if (auto task = late_replies_.revoke_key(key))
@@ -243,6 +245,15 @@ void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
   tasks_.post([this, inode, hold = std::move(hold)] {
     pages_.drop_unlocked_pages(inode);
     pages_.drop_pages(inode);
+  });
+}
+
+void CacheInvalidator::prepare_truncation(InodeId inode, RevocationHold hold) {
+  tasks_.post([this, inode, hold = std::move(hold)] {
+    synchronizer_.get_kernel_inodes().wait_for_truncation_return(inode);
+    // The write-back of a dirty page could wait for this mount's own truncation.
+    if (pages_.may_have_dirty_pages(inode)) return;
+    drop_pages(inode, hold);
   });
 }
 

@@ -82,6 +82,8 @@ class CacheInvalidator final : public client::LeaseListener {
   void start_call();
   void finish_call();
   void drop_pages(InodeId inode, RevocationHold hold);
+  /// For the intent of another mount's truncation, which is applied once `hold` has ended.
+  void prepare_truncation(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Ends the timeout of attributes that have not changed.
   void expire_attributes(InodeId inode, RevocationHold hold);

@@ -23,6 +23,8 @@ class InodeSynchronizer {
         kernel_inodes_(kernel_inodes),
         self_client_(self_client) {}
 
+  KernelInodes& get_kernel_inodes() { return kernel_inodes_; }
+
   /// Returns whether synchronize_inode would have nothing to do. Does not block.
   bool is_synchronized(const pb::Inode& record);
   /// Drops outdated pages, then updates the attributes: the size only if the file is open.

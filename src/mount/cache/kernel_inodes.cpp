@@ -222,6 +222,8 @@ void KernelInodes::raise_size(InodeId inode, uint64_t size, uint64_t version,
   state.raised_size = std::max(state.raised_size, size);
   if (state.attributes.size >= size) {
     state.min_size = std::max(state.min_size, size);
+    // The return of that write can wait for a fill, whose walks must not repeat this raise.
+    if (state.attributes.size == size) state.has_unapplied_write = false;
   } else {
     ++state.change_count;
     state.is_certain = false;
@@ -286,10 +288,35 @@ void KernelInodes::finish_forced_reply(InodeId inode, std::optional<uint64_t> nu
   if (number && (!is_awaited || entry->second.number != *number)) return;
   if (const auto state = stripe.inodes.find(inode); state != stripe.inodes.end()) {
     state->second.has_unapplied_resize = false;
+    state->second.truncation_return_deadline = {};
   }
   if (!is_awaited) return;
   stripe.unapplied_replies.erase(entry);
   stripe.changed.notify_all();
+}
+
+bool KernelInodes::try_start_truncation_return(InodeId inode,
+                                               const std::function<bool()>& may_have_intent) {
+  return access_state(inode, [&](State& state) {
+    if (may_have_intent()) return false;
+    state.truncation_return_deadline = Clock::now() + kTruncationReturnTimeout;
+    return true;
+  });
+}
+
+TimePoint KernelInodes::get_truncation_deadline(InodeId inode) {
+  return access_state(inode, [](const State& state) { return state.truncation_return_deadline; });
+}
+
+void KernelInodes::wait_for_truncation_return(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  const auto get_deadline = [&] {
+    const auto entry = stripe.inodes.find(inode);
+    return entry == stripe.inodes.end() ? TimePoint() : entry->second.truncation_return_deadline;
+  };
+  const TimePoint deadline = get_deadline();
+  stripe.changed.wait_until(lock, deadline, [&] { return get_deadline() != deadline; });
 }
 
 void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {

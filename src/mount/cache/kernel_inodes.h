@@ -57,6 +57,9 @@ class KernelInodes {
   using Probe = std::function<std::optional<KernelAttributes>()>;
   using Sizes = absl::InlinedVector<uint64_t, 2>;
 
+  /// Bounds a truncation's return. Below the timeout of the intent that waits for it.
+  static constexpr Duration kTruncationReturnTimeout = 500ms;
+
   /// Must precede each reply that carries attributes. `version` is that of their record.
   void record_reply(const struct stat& status, uint64_t version, Reply reply);
   /// Follows record_reply. Returns the last mtime that the kernel may have applied, which
@@ -71,6 +74,13 @@ class KernelInodes {
   bool is_preparing_forced_reply(InodeId inode);
   /// `number` is absent for a request that holds the inode's lock, which any SETATTR has released.
   void finish_forced_reply(InodeId inode, std::optional<uint64_t> number = std::nullopt);
+  /// After the reply to a truncation, the kernel locks pages while it still ignores every smaller
+  /// size, so a fill must not find an earlier end. This marks that interval, which ends with
+  /// finish_forced_reply, unless `may_have_intent` holds. Returns whether it has done so.
+  bool try_start_truncation_return(InodeId inode, const std::function<bool()>& may_have_intent);
+  /// Returns when that interval ends at the latest; the clock's epoch once it has ended.
+  TimePoint get_truncation_deadline(InodeId inode);
+  void wait_for_truncation_return(InodeId inode);
   /// Must precede each reply upon which the kernel raises its size to `end_offset` by itself. Waits
   /// for refresh_attributes, which a stream of writes would otherwise starve.
   void record_write(InodeId inode, uint64_t end_offset);
@@ -184,6 +194,7 @@ class KernelInodes {
     uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
     uint64_t newest_size = 0;     ///< At `newest_version`.
     TimePoint forced_reply_time;
+    TimePoint truncation_return_deadline;
     Sizes former_sizes;  ///< Those that a write in progress may have read.
     std::unique_ptr<ForgottenSizes> forgotten_sizes;
     std::optional<int64_t> mtime_ns;  ///< See update_mtime.

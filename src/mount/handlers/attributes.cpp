@@ -340,8 +340,9 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   auto result = change_attributes(request, inode, *values, fields, info,
                                   may_be_rollback && check ? check->size_at_removal : std::nullopt);
   if (changes_size && info == nullptr) result = client::convert_session_error(std::move(result));
-  const pb::Inode record = TRY(std::move(result));
+  pb::Inode record = TRY(std::move(result));
   mount.invalidator.update_other_nodes(request.node);
+  if (changes_size) record = start_truncation_return(request, std::move(record));
   // A later extension by another mount needs a drop, which this thread must not wait for.
   if (changes_size &&
       mount.pages.find_open_file(inode).value_or(PageCache::CachedFile()).has_pages() &&

@@ -61,21 +61,18 @@ Status wait_for_conditional_commits(Request& request, InodeId inode, FileRange r
   return {};
 }
 
-/// The shard answers queries while an intent still waits for other mounts. Pages that were filled
-/// then would outlast the drop for a truncation.
-void wait_for_intents(Request& request, InodeId inode, FileRange range) {
+/// Leases `inode` again while `must_wait` holds, at most for kIntentTimeout. No drop waits for the
+/// caller's fill of `range` meanwhile.
+void wait_for_intents(Request& request, InodeId inode, FileRange range,
+                      absl::FunctionRef<bool()> must_wait) {
   MountState& mount = request.mount;
-  const auto has_intent = [&] {
-    const auto cached = mount.names.get_cache().find_inode(inode);
-    return cached && cached->has_intent && !mount.pages.may_have_dirty_pages(inode);
-  };
   const TimePoint deadline = Clock::now() + kIntentTimeout;
-  for (Duration delay = kFirstPollInterval;
-       has_intent() && Clock::now() < deadline && !request.get_stop_token().stop_requested();
-       delay = std::min(2 * delay, kMaxPollInterval)) {
+  bool is_reachable = true;
+  for (Duration delay = 0s; is_reachable && must_wait() && Clock::now() < deadline;
+       delay = std::clamp(2 * delay, kFirstPollInterval, kMaxPollInterval)) {
     mount.pages.run_repeatable_read(inode, range, 0s, [&] {
       std::this_thread::sleep_for(delay);
-      std::ignore = mount.names.lease_inode(inode, request.get_stop_token());
+      is_reachable = mount.names.lease_inode(inode, request.get_stop_token()).has_value();
     });
   }
 }
@@ -257,7 +254,13 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
   const InodeId inode = file.identity.inode;
   const std::stop_token stop_token = request.get_stop_token();
   TRY(wait_for_conditional_commits(request, inode, range));
-  wait_for_intents(request, inode, range);
+  // The shard answers queries while an intent still waits for other mounts. Pages that were filled
+  // then would outlast the drop for a truncation, unless that drop waits for this mount's own.
+  wait_for_intents(request, inode, range, [&] {
+    const auto cached = mount.names.get_cache().find_inode(inode);
+    return cached && cached->has_intent && !mount.pages.may_have_dirty_pages(inode) &&
+           mount.kernel_inodes.get_truncation_deadline(inode) < Clock::now();
+  });
   options.fills_pages = true;
   BufferList bytes;
   uint64_t end = 0;
@@ -408,6 +411,23 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
     }
   }
   mount.pages.mark_outdated(inode);  // The resize may have been applied.
+  return record;
+}
+
+pb::Inode start_truncation_return(Request& request, pb::Inode record) {
+  MountState& mount = request.mount;
+  const InodeId inode = record.id();
+  if (mount.pages.find_open_file(inode).value_or(PageCache::CachedFile()).reader_count == 0)
+    return record;
+  // The shard announces an intent only to the holders of a lease.
+  const auto may_have_intent = [&] {
+    const auto cached = mount.names.get_cache().find_inode(inode);
+    if (cached && cached->record->version() > record.version()) record = *cached->record;
+    return !cached || cached->has_intent;
+  };
+  wait_for_intents(request, inode, {}, [&] {
+    return !mount.kernel_inodes.try_start_truncation_return(inode, may_have_intent);
+  });
   return record;
 }
 

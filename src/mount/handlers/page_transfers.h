@@ -31,6 +31,10 @@ void update_kernel_size(Request& request, InodeId inode);
 void prepare_resize(Request& request, InodeId inode);
 /// Takes the result of a resize, and returns it once the other mounts see the change.
 Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record);
+/// Must precede the reply to a truncation with the result `record`, and returns the record for that
+/// reply. Waits for the truncations that other mounts have announced, and delays their later ones
+/// until the call has returned.
+pb::Inode start_truncation_return(Request& request, pb::Inode record);
 
 /// Saves the other files that the process of `holder` has open, to which its stores may refer.
 /// SQLite locks its mapped index, and not the database or its log. No signal ends this wait.

@@ -55,8 +55,8 @@ def test_page_fault_without_depots_does_not_hold_other_mounts(cluster):
     assert "cannot read inode" not in cluster.read_logs("mount0"), "the append outlasted the fault"
 
 
-@pytest.mark.xfail(reason="R18: the kernel keeps its size during a truncation", strict=False)
-def test_sendfile_beside_truncations_from_two_mounts(cluster):
+def list_sendfile_faults(cluster):
+    """Returns "zeros" and the errors that sendfile gives while two mounts truncate and append."""
     paths = create_shared_file(cluster)
     paths[0].write_bytes(b"x")
     deadline = time.monotonic() + 10
@@ -81,7 +81,16 @@ def test_sendfile_beside_truncations_from_two_mounts(cluster):
                 os.fsync(descriptor)
         return faults - {None}
 
-    assert not set.union(*run_workers(list_faults, 4))
+    return set.union(*run_workers(list_faults, 4))
+
+
+def test_sendfile_beside_truncations_from_two_mounts_succeeds(cluster):
+    assert list_sendfile_faults(cluster) <= {"zeros"}
+
+
+@pytest.mark.xfail(reason="R18: the return of an append raises the kernel's size", strict=False)
+def test_sendfile_beside_truncations_from_two_mounts(cluster):
+    assert not list_sendfile_faults(cluster)
 
 
 def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
