@@ -20,7 +20,10 @@ class LossLog {
     kCloseReport = 2,
     kRemoval = 3,
     kSyncfsReport = 4,
-    kEmptyCloseReport = 5
+    kEmptyCloseReport = 5,
+    // These have no `last_inode`, so a program that does not know them ignores them.
+    kFilterWord = 6,     ///< `first_inode` has the bits, and `posix_errno` their word's index.
+    kFilteredRange = 7,  ///< The next record includes only the IDs in that filter.
   };
   /// The stored format, in the host's byte order.
   struct Record {

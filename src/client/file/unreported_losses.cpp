@@ -84,6 +84,11 @@ LossLog::Record UnreportedLosses::make_record(Event event, const Cause& cause, I
 }
 
 void UnreportedLosses::apply_record(const LossLog::Record& record) {
+  const bool is_filtered =
+      std::exchange(is_next_range_filtered_, record.event == Event::kFilteredRange);
+  if (is_next_range_filtered_) return;
+  if (record.event == Event::kFilterWord)
+    return joined_inodes_.merge_word(record.posix_errno, record.first_inode);
   if (record.event == Event::kSyncfsReport) {
     syncfs_report_count_ = loss_count_;
     return;
@@ -98,9 +103,10 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
   const auto level = static_cast<ReportLevel>(std::ranges::find(kReportEvents, record.event) -
                                               kReportEvents.begin());
   if (level < ReportLevel::kSync) {
-    ranges_[record.last_inode] = {
-        record.first_inode, cause, level,
-        record.first_inode == record.last_inode ? Membership::kSingle : Membership::kAll};
+    const Membership membership = is_filtered                               ? Membership::kFiltered
+                                  : record.first_inode == record.last_inode ? Membership::kSingle
+                                                                            : Membership::kAll;
+    ranges_[record.last_inode] = {record.first_inode, cause, level, membership};
   }
   if (record.event == Event::kLoss) {
     limit_range_count();
@@ -119,10 +125,13 @@ void UnreportedLosses::commit_record(const LossLog::Record& record) {
 }
 
 void UnreportedLosses::compact_log() {
-  const bool is_too_long = ranges_.empty() || log_->get_record_count() >= 2 * max_range_count_;
+  const bool is_too_long =
+      ranges_.empty() ||
+      log_->get_record_count() >= 2 * std::max(max_range_count_, snapshot_record_count_);
   if (!(is_log_incomplete_ || (is_too_long && !is_log_shared_)) || Clock::now() < log_retry_time_)
     return;
   const Status status = log_->replace_records(make_snapshot());
+  snapshot_record_count_ = log_->get_record_count();
   is_log_incomplete_ = !status;
   if (status) return;
   log_retry_time_ = Clock::now() + 1s;  // Each attempt takes a snapshot.
@@ -132,7 +141,12 @@ void UnreportedLosses::compact_log() {
 
 std::vector<LossLog::Record> UnreportedLosses::make_snapshot() const {
   std::vector<LossLog::Record> records;
+  const std::vector<uint64_t>& words = joined_inodes_.get_words();
+  for (int32_t index = 0; index < std::ssize(words) && !ranges_.empty(); ++index) {
+    if (words[index] != 0) records.push_back({Event::kFilterWord, 0, index, words[index]});
+  }
   for (const auto& [last_inode, range] : ranges_) {
+    if (range.membership == Membership::kFiltered) records.push_back({Event::kFilteredRange});
     records.push_back(make_record(kReportEvents.at(std::to_underlying(range.report_level)),
                                   range.cause, range.first_inode, last_inode));
   }
@@ -183,7 +197,7 @@ void UnreportedLosses::limit_range_count() {
   }
   spdlog::warn(
       "over {} files have unreported lost writes; the next fsync or close of other files may "
-      "fail too, above all after a restart of this mount",
+      "fail too",
       max_range_count_);
 }
 

@@ -19,7 +19,7 @@ namespace exnode::client {
 /// the file's handles, the session and, with a log, the process.
 ///
 /// It stores ranges of inode IDs. Past its capacity it joins the closest ones, so it never forgets
-/// a file. A Bloom filter excludes nearly all IDs in between, but is not in the log. Thread-safe.
+/// a file. A Bloom filter excludes nearly all IDs in between. Thread-safe.
 class UnreportedLosses {
  public:
   /// A report also counts for the lower levels, whose errors a program is more likely to ignore.
@@ -98,6 +98,8 @@ class UnreportedLosses {
   Cause last_cause_{};
   std::optional<LossLog> log_;
   bool is_log_incomplete_ = false;
+  bool is_next_range_filtered_ = false;  ///< The last record was a kFilteredRange.
+  size_t snapshot_record_count_ = 0;
   TimePoint log_retry_time_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
   BloomFilter joined_inodes_{kFilterBitsPerRange * max_range_count_};

@@ -64,6 +64,19 @@ TEST(LossLogTest, OverlappingProcessesKeepEachOthersLosses) {
   }
 }
 
+TEST(LossLogTest, SuccessorsReportNoIntactFileInAJoinedRange) {
+  constexpr InodeId kStepCount = 64;
+  const TemporaryDirectory directory;
+  for (InodeId end = kStepCount; end <= 8 * kStepCount; end += kStepCount) {
+    UnreportedLosses losses(/*max_range_count=*/32);
+    losses.attach_log(directory.get_path(), /*cluster_id=*/1);
+    for (InodeId inode = end - kStepCount + 1; inode < end; inode += 2)
+      losses.add_file(inode, make_posix_error(EDQUOT).error());
+    for (InodeId inode = 1; inode <= end; ++inode)
+      ASSERT_EQ(!losses.check_file(inode), inode % 2 == 1) << "inode=" << inode << ", end=" << end;
+  }
+}
+
 TEST(LossLogTest, SuccessorsForgetNoJoinedFile) {
   const TemporaryDirectory directory;
   std::minstd_rand random(1);
