@@ -41,6 +41,7 @@ LateReplies::LateReplies(fuse_session* session, client::NamespaceClient& names,
       tasks_(kMaxThreadCount, "late-replies") {}
 
 bool LateReplies::track_grant(const GrantPointer& grant, uint64_t version) {
+  if (!grants_.has_capacity(grant->thread)) return false;
   // A revocation erases the lease first. So either it finds the grant, or these checks fail.
   grants_.add_grant(grant);
   const auto has_valid_attributes = [&] {

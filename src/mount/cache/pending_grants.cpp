@@ -25,6 +25,13 @@ void PendingGrant::mark_applied() {
   expiry_time = is_punctual ? TimePoint() : now + kMaxKernelTimeout + kKernelTimeoutSlack;
 }
 
+bool PendingGrants::has_capacity(pid_t thread) {
+  if (thread != 0) return true;
+  ThreadStripe& stripe = get_thread_stripe(thread);
+  const std::lock_guard lock(stripe.mutex);
+  return stripe.unconfirmed_grants[thread].size() < kMaxAnonymousGrantCount;
+}
+
 void PendingGrants::add_grant(const GrantPointer& grant) {
   grant->expiry_time =
       grant->reply_time + (grant->thread != 0 ? kMaxTrackingTime : kMaxAnonymousTrackingTime);
@@ -36,12 +43,7 @@ void PendingGrants::add_grant(const GrantPointer& grant) {
   }
   ThreadStripe& stripe = get_thread_stripe(grant->thread);
   const std::lock_guard lock(stripe.mutex);
-  GrantList& grants = stripe.unconfirmed_grants[grant->thread];
-  if (grant->thread == 0 && grants.size() == kMaxAnonymousGrantCount) {
-    erase_from_index(grants.front());
-    grants.erase(grants.begin());
-  }
-  grants.push_back(grant);
+  stripe.unconfirmed_grants[grant->thread].push_back(grant);
 }
 
 void PendingGrants::confirm_thread(pid_t thread) {

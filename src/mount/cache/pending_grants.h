@@ -50,9 +50,11 @@ class PendingGrants {
   using GrantPointer = std::shared_ptr<PendingGrant>;
   using GrantList = std::vector<GrantPointer>;
 
-  /// Of the grants without a thread ID. Few of those are ever confirmed, so the oldest are dropped.
-  static constexpr size_t kMaxAnonymousGrantCount = 256;
+  /// Of the grants without a thread ID. Few of those are ever confirmed.
+  static constexpr size_t kMaxAnonymousGrantCount = 4096;
 
+  /// A reply to `thread` must have no timeout unless this holds.
+  bool has_capacity(pid_t thread);
   void add_grant(const GrantPointer& grant);
   /// `thread` has sent a request for which it waits, and so has applied all earlier replies.
   void confirm_thread(pid_t thread);

@@ -142,7 +142,7 @@ def test_late_reply_does_not_hide_change(cluster, has_pid_namespace):
     assert stale_cases == [], stale_cases
 
 
-@pytest.mark.xfail(reason="PR7: the mount tracks 256 replies to such callers", strict=False)
+@pytest.mark.xfail(reason="PR7: the mount tracks a reply to such callers for 1.2 s", strict=False)
 def test_late_reply_among_many_outside_pid_namespace(cluster):
     os.nice(-15)
     observer, changer = create_cluster(cluster, has_pid_namespace=True)

@@ -62,9 +62,16 @@ TEST_F(PendingGrantsTest, OnlyTheDirectoryLockConfirmsAnAnonymousGrant) {
   EXPECT_EQ(listing.use_count(), 1);
 }
 
-TEST_F(PendingGrantsTest, BoundsTheAnonymousGrants) {
-  for (size_t index = 0; index <= PendingGrants::kMaxAnonymousGrantCount; ++index) add_grant(0);
-  EXPECT_EQ(grants_.list_grants(kFile).size(), PendingGrants::kMaxAnonymousGrantCount);
+TEST_F(PendingGrantsTest, AnonymousGrantsUseUpTheCapacityUntilTheyEnd) {
+  size_t count = 0;
+  for (; grants_.has_capacity(0); ++count) add_grant(0);
+  EXPECT_EQ(count, PendingGrants::kMaxAnonymousGrantCount);
+  EXPECT_TRUE(grants_.has_capacity(kThread));
+  add_grant(0);  // A rename moves a grant regardless.
+  EXPECT_EQ(grants_.sweep_grants().size(), count + 1);
+  grants_.forget_inode(kFile, TimePoint::max());
+  grants_.sweep_grants();
+  EXPECT_TRUE(grants_.has_capacity(0));
 }
 
 TEST_F(PendingGrantsTest, EvictionEndsOnlyEarlierGrants) {
