@@ -14,6 +14,8 @@ constexpr uint64_t kSlotCount = uint64_t{1} << 18;
 /// Bounds one traversal. A range costs 1.
 constexpr size_t kMaxTraversalCost = size_t{1} << 18;
 constexpr size_t kRecordCost = 64;
+/// For the query of a merge, which would otherwise have to compare values. Covers all slots.
+constexpr size_t kMaxMergeTraversalCost = 2 * kRecordCost * kSlotCount;
 /// A commit that follows more changes is refused, unless it needs no traversal.
 constexpr uint64_t kMaxDisjointChangeCount = 1024;
 /// Files that share a slot replace each other's marks, which their clients then repeat.
@@ -70,14 +72,14 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
 bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_version,
                    SessionId session,
                    absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)> visitor,
-                   bool allows_resizes = true) {
+                   bool allows_resizes = true, size_t max_cost = kMaxTraversalCost) {
   uint32_t slot = inode.change_slot();
   size_t cost = 0;
   for (uint64_t version = inode.data_version(); version > data_version; --version) {
     const auto change = store.load<pb::DataChange>(make_change_key(slot));
     if (!change || change->inode() != inode.id() || change->data_version() != version) return false;
     cost += kRecordCost + change->ranges_size() / 2;
-    if (cost > kMaxTraversalCost || (change->session() == 0 && !allows_resizes)) return false;
+    if (cost > max_cost || (change->session() == 0 && !allows_resizes)) return false;
     slot = change->previous_slot();
     if (change->session() == session) continue;
     uint64_t end = 0;
@@ -125,8 +127,9 @@ Result<pb::ListDataChangesReply> list_data_changes(QueryContext& context,
   };
   pb::ListDataChangesReply reply;
   reply.set_data_version(inode.data_version());
-  reply.set_is_complete(visit_changes(context.store, inode, request.data_version(),
-                                      context.caller.session, add_change));
+  reply.set_is_complete(visit_changes(
+      context.store, inode, request.data_version(), context.caller.session, add_change,
+      /*allows_resizes=*/true, request.has_range() ? kMaxMergeTraversalCost : kMaxTraversalCost));
   if (reply.is_complete()) add_ranges(ranges, *reply.mutable_ranges());
   add_ranges(exact_ranges, *reply.mutable_exact_ranges());
   return reply;

@@ -106,8 +106,17 @@ def store_at(path, offset, content):
         mapping[offset:offset + len(content)] = content
 
 
-@pytest.mark.parametrize("write_content", [write_at, pytest.param(store_at, marks=pytest.mark.xfail(
-    reason="YM5: the kernel does not report a store that leaves a byte unchanged", strict=False))])
+def write_before_many_commits(path, offset, content):
+    write_at(path, offset, content)
+    descriptor = os.open(path, os.O_WRONLY | os.O_SYNC)
+    for _ in range(4200):
+        os.pwrite(descriptor, b"x", 100)
+
+
+@pytest.mark.parametrize("write_content", [
+    write_at, write_before_many_commits, pytest.param(store_at, marks=pytest.mark.xfail(
+        reason="YM5: the kernel does not report a store that leaves a byte unchanged",
+        strict=False))])
 def test_later_write_of_old_value_replaces_unsaved_store(cluster, write_content):
     paths, unmap_file = store_after_close(cluster)
     start_partition("mount0", list_ports(cluster, "meta"))
