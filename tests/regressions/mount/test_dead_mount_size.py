@@ -1,4 +1,4 @@
-"""RC6: an AIO read on a handle of a killed mount, of bytes that another mount has since saved."""
+"""RC6, NW6: an AIO read on a handle of a dead mount, of bytes that another mount has since saved."""
 
 import ctypes
 import os
@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support import MNT_DETACH, MNT_FORCE, libc, make_depot_option
+from support import MNT_DETACH, MNT_FORCE, known_bug, libc, make_depot_option
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 ROUND_COUNT = 3
@@ -55,3 +55,13 @@ def test_read_on_dead_mount_fails(cluster, seeks_end, restart_delay_seconds):
         os.fsync(writer)
         results.append(read_by_aio(reader, 100, 100))
     assert all(result < 0 for result in results), f"results={results}"
+
+
+@known_bug("NW6", is_race=True)  # Older kernels take notifications after the abort.
+def test_read_after_forced_unmount_fails(cluster):
+    cluster.create("--no-throttle", "--depot-capacity=64MiB", make_depot_option(3), mount_count=2)
+    writer, reader = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts)
+    libc.umount2(os.fsencode(cluster.mounts[1]), MNT_FORCE | MNT_DETACH)
+    os.write(writer, bytes(100))
+    os.fsync(writer)
+    assert read_by_aio(reader, 0, 100) < 0
