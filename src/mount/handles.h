@@ -42,14 +42,15 @@ struct OpenFile final : Handle {
   bool uses_page_cache = false;  ///< The handle has no FOPEN_DIRECT_IO.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
-  /// The last result of watch_submitter.
+  /// See watch_submitter.
   struct {
     std::mutex mutex;
-    std::atomic<pid_t> thread = 0;  ///< Of the last write that detect_ring_registration has seen.
-    pid_t process = 0;
-    bool is_shared = false;  ///< Several processes have written.
-    client::CancellationCheck::weak_type has_exited;
-  } submitter;
+    /// By lock owner, which identifies a table of descriptors. 0 if its exit sends a FLUSH.
+    absl::flat_hash_map<uint64_t, pid_t> processes;
+    bool has_forgotten_owners = false;
+    pid_t watched_process = 0;
+    client::CancellationCheck::weak_type has_exited;  ///< For `watched_process`.
+  } submitters;
   /// Opened by open_by_handle_at, as a file server does. Its clients share the handle, but only one
   /// would receive the report of a loss. So each write is saved before it returns.
   bool is_exported = false;

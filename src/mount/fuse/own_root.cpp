@@ -90,4 +90,14 @@ Result<OwnFile> open_through_descriptor(const MountIdentity& identity, InodeId i
   return make_posix_error(ENOENT);
 }
 
+bool has_open_descriptor(dev_t device, InodeId inode) {
+  return std::ranges::any_of(list_numeric_entries("/proc"), [&](pid_t process) {
+    const CallerInspector inspector(process, device);
+    return std::ranges::any_of(
+        list_numeric_entries(fmt::format("/proc/{}/fd", process)), [&](int descriptor) {
+          return inspector.find_descriptor_status(descriptor, inode).has_value();
+        });
+  });
+}
+
 }  // namespace exnode::mount

@@ -41,4 +41,7 @@ struct OwnFile {
 /// the processes that this one may inspect.
 Result<OwnFile> open_through_descriptor(const MountIdentity& identity, InodeId inode);
 
+/// Returns whether any of those processes has a descriptor of `inode` on `device`.
+bool has_open_descriptor(dev_t device, InodeId inode);
+
 }  // namespace exnode::mount

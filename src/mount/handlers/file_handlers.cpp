@@ -282,7 +282,7 @@ void record_new_size(Request& request, const Transfer& write, bool is_saved) {
 
 /// Stores the `bytes` of `write`, unless they are kept for a later request of their call.
 Status write_directly(Request& request, OpenFile& file, const Transfer& write,
-                      std::string_view bytes, bool has_sync_flag) {
+                      std::string_view bytes, bool has_sync_flag, uint64_t owner) {
   using enum AppendDetector::Placement;
   MountState& mount = request.mount;
   const InodeId inode = write.inode;
@@ -303,7 +303,7 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
   const bool had_closed_descriptor = file.has_closed_descriptor;
   if (had_closed_descriptor) detect_ring_registration(request, file, write);
   const client::CancellationCheck has_exited =
-      placement == kAtOffset && file.may_close_without_flush ? watch_submitter(request, file)
+      placement == kAtOffset && file.may_close_without_flush ? watch_submitter(request, file, owner)
                                                              : nullptr;
   auto flush_cause = find_flush_cause(mount, file, has_sync_flag);
   std::shared_ptr<client::ExclusiveWrite> exclusive_write;
@@ -372,7 +372,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   } else {
     file.appends.record_flags(info->flags);
     TRY(write_directly(request, file, make_write_transfer(inode, offset, size, *info), {data, size},
-                       (info->flags & O_DSYNC) != 0));
+                       (info->flags & O_DSYNC) != 0, info->lock_owner));
   }
   fuse_reply_write(request.prepare_reply(), size);
   return {};
@@ -405,6 +405,7 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
     request.mount.self_client.answer_flush(request.caller.pid, file.contents->has_pending_loss());
     return {};
   }
+  if (file.access.can_write) record_descriptor_close(request, file, info->lock_owner);
   file.has_closed_descriptor = true;
   pb::FileLock unlock;
   unlock.set_owner(info->lock_owner);

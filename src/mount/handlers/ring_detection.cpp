@@ -4,18 +4,37 @@
 #include <sys/syscall.h>
 
 #include "common/file.h"
+#include "mount/fuse/own_root.h"
 #include "mount/load/load_monitor.h"
 
 namespace exnode::mount {
 namespace {
 
-/// Requires the mutex of `file.submitter`. Ignores the process ID 0.
-void record_writer(OpenFile& file, pid_t process) {
-  auto& submitter = file.submitter;
-  if (process == 0 || process == submitter.process) return;
-  submitter.is_shared |= submitter.process != 0;
-  submitter.process = process;
-  submitter.has_exited.reset();
+constexpr size_t kMaxOwnerCount = 1024;  ///< For one handle.
+
+/// Requires the mutex of `file.submitters`.
+void record_owner(OpenFile& file, uint64_t owner, pid_t process) {
+  auto& submitters = file.submitters;
+  if (submitters.processes.size() == kMaxOwnerCount) {
+    submitters.processes.clear();
+    submitters.has_forgotten_owners = true;
+  }
+  submitters.processes[owner] = process;
+}
+
+/// For a write whose thread has exited. Returns its process, 0 if that process's exit waits for the
+/// write, and nullopt if neither is known. Requires the mutex of `file.submitters`.
+std::optional<pid_t> find_owner_process(const MountState& mount, const OpenFile& file,
+                                        uint64_t owner) {
+  const auto& submitters = file.submitters;
+  if (const auto entry = submitters.processes.find(owner); entry != submitters.processes.end())
+    return entry->second;
+  // Without a close, no other process has the file.
+  if (!file.has_closed_descriptor) return file.opening_thread;
+  // The owner has closed no descriptor, so it still has one, unless it has only inherited a ring.
+  if (!submitters.has_forgotten_owners && has_open_descriptor(mount.device, file.identity.inode))
+    return 0;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -27,29 +46,36 @@ bool may_be_opened_by_ring(const Request& request) {
 
 void detect_ring_registration(const Request& request, OpenFile& file, const Transfer& write) {
   if (!file.has_closed_descriptor || file.may_close_without_flush) return;
-  if (file.submitter.thread.exchange(request.caller.pid) != request.caller.pid) {
-    const pid_t process = request.inspector.get_process_id();
-    const std::lock_guard lock(file.submitter.mutex);
-    record_writer(file, process);
-  }
   if (!request.inspector.find_transfer(write) || !is_awaited_write(request, write))
     file.may_close_without_flush = true;
 }
 
-client::CancellationCheck watch_submitter(const Request& request, OpenFile& file) {
+void record_descriptor_close(const Request& request, OpenFile& file, uint64_t owner) {
+  // After an exit, another process can get the same lock owner.
+  const pid_t process = request.inspector.is_in_exit() ? 0
+                        : request.caller.pid == file.opening_thread
+                            ? file.opening_thread
+                            : request.inspector.get_process_id();
+  const std::lock_guard lock(file.submitters.mutex);
+  if (process != 0) record_owner(file, owner, process);
+}
+
+client::CancellationCheck watch_submitter(const Request& request, OpenFile& file, uint64_t owner) {
   pid_t process = LoadMonitor::CallScope::get_delayed_process();
   if (process == 0) process = request.inspector.get_process_id();
   if (process == 0 && !request.inspector.is_asleep()) return nullptr;  // It is hidden.
-  const std::lock_guard lock(file.submitter.mutex);
-  if (process == 0 && !file.submitter.is_shared) {
-    // A thread can exit before its process does. Without a close, no other process has the file.
-    process = file.submitter.process != 0 || file.has_closed_descriptor ? file.submitter.process
-                                                                        : file.opening_thread;
+  auto& submitters = file.submitters;
+  const std::lock_guard lock(submitters.mutex);
+  if (process == 0) {
+    const std::optional<pid_t> owner_process = find_owner_process(request.mount, file, owner);
+    if (!owner_process) return std::make_shared<const std::function<bool()>>([] { return true; });
+    process = *owner_process;
   }
-  if (process == 0) return std::make_shared<const std::function<bool()>>([] { return true; });
-  record_writer(file, process);
+  record_owner(file, owner, process);
+  if (process == 0) return nullptr;
   // Concurrent writes share the check, and so a commit.
-  if (auto check = file.submitter.has_exited.lock()) return check;
+  if (std::exchange(submitters.watched_process, process) != process) submitters.has_exited.reset();
+  if (auto check = submitters.has_exited.lock()) return check;
   const int descriptor = static_cast<int>(syscall(SYS_pidfd_open, process, 0));
   if (descriptor < 0 && errno != ESRCH) return nullptr;
   auto check = std::make_shared<const std::function<bool()>>(
@@ -57,7 +83,7 @@ client::CancellationCheck watch_submitter(const Request& request, OpenFile& file
         pollfd source{.fd = process_file->get(), .events = POLLIN};
         return source.fd < 0 || poll(&source, 1, 0) > 0;
       });
-  file.submitter.has_exited = check;
+  submitters.has_exited = check;
   return check;
 }
 

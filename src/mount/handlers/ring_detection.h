@@ -12,9 +12,12 @@ bool may_be_opened_by_ring(const Request& request);
 /// may_close_without_flush, unless `write` belongs to the call in which its thread waits.
 void detect_ring_registration(const Request& request, OpenFile& file, const Transfer& write);
 
-/// For a write on a handle with `may_close_without_flush`, for which an exit may not wait. Returns
-/// a check of whether the caller's process has exited, or null if that process is not visible. An
-/// unknown process of an exited thread counts as exited.
-client::CancellationCheck watch_submitter(const Request& request, OpenFile& file);
+/// For a FLUSH with the lock owner `owner`, whose exit may then send no further one.
+void record_descriptor_close(const Request& request, OpenFile& file, uint64_t owner);
+
+/// For a write of `owner` on a handle with `may_close_without_flush`, for which an exit may not
+/// wait. Returns a check of whether the caller's process has exited, or null if that process is not
+/// visible or its exit does wait. An unknown process of an exited thread counts as exited.
+client::CancellationCheck watch_submitter(const Request& request, OpenFile& file, uint64_t owner);
 
 }  // namespace exnode::mount

@@ -193,10 +193,11 @@ bool CallerInspector::is_in_exit_or_execve() const {
   return memory >> unused >> unused >> unused >> code_page_count && code_page_count == 0;
 }
 
-bool CallerInspector::is_in_execve() const {
-  return is_in_exit_or_execve() &&
-         !read_entry("statm").starts_with("0 ");  // An exit has no memory.
+bool CallerInspector::is_in_exit() const {
+  return read_entry("statm").starts_with("0 ");  // It has no memory.
 }
+
+bool CallerInspector::is_in_execve() const { return is_in_exit_or_execve() && !is_in_exit(); }
 
 bool CallerInspector::is_implicit_close() const {
   if (is_in_exit_or_execve()) return true;

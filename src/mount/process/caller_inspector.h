@@ -80,6 +80,7 @@ class CallerInspector {
 
   // These need no right to trace the thread.
 
+  bool is_in_exit() const;
   /// For a FLUSH. Until that call ends, any inspection of the thread's call blocks.
   bool is_in_execve() const;
   /// Returns whether a signal will end the thread before it can see a reply.
