@@ -94,7 +94,6 @@ struct ControlBuffers {
 
 struct OpenDirectory final : Handle {
   std::mutex mutex;
-  bool updates_atime = false;
   ControlBuffers control;
 };
 

@@ -33,6 +33,7 @@ std::array<std::atomic<uint64_t>, size_t{1} << 22> last_request_ids;
 thread_local uint32_t request_opcode = 0;
 thread_local size_t reply_size = 0;
 thread_local uint32_t setxattr_flags = 0;
+thread_local uint32_t listing_flags = 0;
 thread_local KernelFeatures kernel_features;
 thread_local std::optional<RequestSequencer::Position> request_append;
 thread_local RequestSequencer::Position request_position;
@@ -153,6 +154,12 @@ bool only_reads_state(const fuse_in_header& header) {
          0;
 }
 
+/// libfuse passes the flags of a READ on, but not those of a listing.
+void record_listing_flags(const fuse_in_header& header) {
+  if (header.opcode == FUSE_READDIR || header.opcode == FUSE_READDIRPLUS)
+    listing_flags = reinterpret_cast<const fuse_read_in*>(&header + 1)->flags;
+}
+
 bool writes_pages(const fuse_in_header& header) {
   return header.opcode == FUSE_WRITE && (get_write(header).write_flags & FUSE_WRITE_CACHE);
 }
@@ -187,6 +194,8 @@ Status install_channel(fuse_session* session) {
 KernelFeatures get_kernel_features() { return kernel_features; }
 
 bool must_clear_setgid() { return (setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0; }
+
+uint32_t get_listing_flags() { return listing_flags; }
 
 bool is_query_request() { return is_query; }
 
@@ -260,6 +269,7 @@ void attach_request(const fuse_in_header& header) {
   request_opcode = header.opcode;
   reply_size = 0;
   is_query = only_reads_state(header);
+  record_listing_flags(header);
 }
 
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
@@ -290,6 +300,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
   if (result > 0) request_opcode = header.opcode;
   reply_size = 0;
   is_query = result > 0 && only_reads_state(header);
+  if (result > 0) record_listing_flags(header);
   if (result > 0 && header.opcode == FUSE_INIT) kernel_features = parse_init(header);
   if (result > 0 && header.opcode == FUSE_SETXATTR && has_extended_setxattr) {
     result = extract_setxattr_flags(*static_cast<fuse_in_header*>(buffer));

@@ -24,6 +24,9 @@ KernelFeatures get_kernel_features();
 /// caller may not keep the setgid bit with a new access ACL.
 bool must_clear_setgid();
 
+/// Requires that this thread's request is a listing. Returns the present flags of its handle.
+uint32_t get_listing_flags();
+
 /// Returns whether this thread's request changes nothing, and can fail with EINTR harmlessly.
 bool is_query_request();
 

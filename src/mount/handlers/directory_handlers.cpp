@@ -1,6 +1,7 @@
 // Directory listings. Offsets 1 and 2 follow "." and ".."; the others are the shard's cookies.
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/fuse/fuse_channel.h"
 #include "mount/handlers/attributes.h"
 #include "mount/handlers/entry_commands.h"
 #include "mount/permissions/permissions.h"
@@ -104,7 +105,6 @@ Result<DirectoryPages::PagePointer> get_page(Request& request, InodeId inode, ui
 template <bool kHasAttributes>
 Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offset,
                     fuse_file_info* info) {
-  const auto& directory = get_handle<OpenDirectory>(info);
   ListingWriter writer(request, inode, size, kHasAttributes);
   auto cookie = static_cast<uint64_t>(offset);
   if (cookie < kDotDotCookie) {
@@ -112,7 +112,7 @@ Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offse
     request.mount.removals.record_listing(inode, request.caller.pid, Clock::now(),
                                           [&] { return describe_removal(request).id(); });
     const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
-    if (directory.updates_atime) request.mount.access_times.record_access(record);
+    if ((get_listing_flags() & O_NOATIME) == 0) request.mount.access_times.record_access(record);
     if (cookie < kDotCookie) writer.add_entry(".", inode, S_IFDIR, kDotCookie);
     writer.add_entry("..", inode == kRootInode ? inode : record.parent(), S_IFDIR, kDotDotCookie);
   }
@@ -154,8 +154,7 @@ Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   if (record || record.error().posix_errno != ESTALE)
     mount.synchronizer.synchronize_inode(TRY(std::move(record)), request.get_stop_token());
   std::move(close_file).Cancel();
-  auto& directory = mount.handles.create_handle<OpenDirectory>(*info, request.caller.uid);
-  directory.updates_atime = (info->flags & O_NOATIME) == 0;
+  mount.handles.create_handle<OpenDirectory>(*info, request.caller.uid);
   if (fuse_reply_open(request.prepare_reply(), info) != 0)
     close_directory(request.mount, inode, *info);
   return {};
