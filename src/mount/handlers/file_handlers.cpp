@@ -224,6 +224,14 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   return {};
 }
 
+/// Asks no shard.
+bool is_append_only(MountState& mount, InodeId inode) {
+  const auto cached = mount.names.get_cache().find_inode(inode);
+  const uint32_t flags =
+      cached ? cached->record->flags() : mount.synchronizer.get_known_record(inode).flags();
+  return (flags & kAppendOnlyFlag) != 0;
+}
+
 /// Clears what a write must clear. `offset` is that of a write which is not an append.
 Status prepare_write(Request& request, const OpenFile& file,
                      std::optional<uint64_t> offset = std::nullopt) {
@@ -302,14 +310,20 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
   const bool had_closed_descriptor = file.has_closed_descriptor;
   if (had_closed_descriptor) detect_ring_registration(request, file, write);
+  // Another mount's append may reach the offset first. That must fail only this call.
+  const bool is_exclusive =
+      placement == kUndetermined || (placement == kAtOffset && is_append_only(mount, inode));
   const client::CancellationCheck has_exited =
-      placement == kAtOffset && file.may_close_without_flush ? watch_submitter(request, file, owner)
-                                                             : nullptr;
+      placement == kAtOffset && !is_exclusive && file.may_close_without_flush
+          ? watch_submitter(request, file, owner)
+          : nullptr;
   auto flush_cause = find_flush_cause(mount, file, has_sync_flag);
   std::shared_ptr<client::ExclusiveWrite> exclusive_write;
-  if (placement == kUndetermined) {
+  if (is_exclusive) {
     flush_cause = flush_cause.value_or(FlushCause::kPlainWrite);
-    exclusive_write = std::make_shared<client::ExclusiveWrite>();
+    exclusive_write = std::make_shared<client::ExclusiveWrite>(/*allows_hole=*/true);
+  }
+  if (placement == kUndetermined) {
     // An untraceable call may be a plain write(2), which a truncation must not fail.
     const auto& call = request.inspector.get_current_call(100ms);
     exclusive_write->allows_hole =
@@ -326,9 +340,9 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
       if (placement == kAppend) return file.contents->append(record, stop_token);
       if (has_exited)
         return file.contents->write_cancellable(write.offset, record, stop_token, has_exited);
-      return placement == kAtOffset ? file.contents->write(write.offset, record, stop_token)
-                                    : file.contents->write_exclusive(write.offset, record,
-                                                                     stop_token, exclusive_write);
+      return is_exclusive
+                 ? file.contents->write_exclusive(write.offset, record, stop_token, exclusive_write)
+                 : file.contents->write(write.offset, record, stop_token);
     });
   };
   if (placement == kAppend) {
@@ -347,8 +361,11 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
     mount.pages.mark_outdated(inode);  // The pages may hold its bytes.
     return make_posix_error(ECANCELED);
   }
-  if (exclusive_write)
+  if (placement == kUndetermined) {
     TRY(file.undetermined_writes.finish_write(request, write, exclusive_write->is_refused));
+  } else if (is_exclusive && exclusive_write->is_refused) {
+    return make_posix_error(EPERM);
+  }
   record_new_size(request, write, flush_cause.has_value());
   return {};
 }
@@ -356,10 +373,7 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
 /// Linux refuses to map an append-only file for writing, but does not know this file's flags.
 /// Returns true if it discards the stores of such a mapping, which are then no lost write.
 bool refuse_stores(MountState& mount, InodeId inode) {
-  const auto cached = mount.names.get_cache().find_inode(inode);
-  const uint32_t flags =
-      cached ? cached->record->flags() : mount.synchronizer.get_known_record(inode).flags();
-  if ((flags & kAppendOnlyFlag) == 0 || !mount.handles.mark_refused_stores(inode)) return false;
+  if (!is_append_only(mount, inode) || !mount.handles.mark_refused_stores(inode)) return false;
   mount.pages.mark_outdated(inode);
   return true;
 }
@@ -517,7 +531,8 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   mount.truncations.take_privilege_check(request.caller.pid, inode);
   mount.append_buffer.store_returned_record(inode);  // The request addresses the source.
   // After a copy, the kernel discards whole pages with their stores. After EOPNOTSUPP, it copies.
-  if (mount.pages.find_open_file(inode).value_or(PageCache::CachedFile()).read_write_count > 0)
+  if (mount.pages.find_open_file(inode).value_or(PageCache::CachedFile()).read_write_count > 0 ||
+      is_append_only(mount, inode))
     return make_posix_error(EOPNOTSUPP);
   TRY(prepare_write(request, target, target_offset));
   const PageCache::Hold resize = mount.pages.start_resize(inode);
