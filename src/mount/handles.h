@@ -33,7 +33,7 @@ struct OpenFile final : Handle {
   client::LockClient::File identity;
   std::shared_ptr<client::FileHandle> contents;
   PageCache::Access access;
-  SharedInodeList::Entry watchdog_entry;
+  SharedInodeList::Hold watchdog_entry;
   AppendDetector appends;
   SynchronousAppends synchronous_appends;
   UndeterminedWrites undetermined_writes;

@@ -190,7 +190,7 @@ class Mount final : public Daemon {
     state_->device = root.st_dev;
     raise_read_ahead(root.st_dev, block_device.has_value());
     if (auto watchdog = AbortWatchdog::start(root.st_dev, fuse_session_fd(session_.get()),
-                                             state_->readable_files)) {
+                                             state_->watched_files)) {
       watchdog_ = std::move(*watchdog);
     } else {
       spdlog::info("if this process is killed, the mount may need umount -f: {}", watchdog.error());

@@ -73,7 +73,8 @@ struct MountState {
   PendingGrants pending_grants;
   LateReplies late_replies;
   CacheInvalidator invalidator;
-  SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
+  /// For the AbortWatchdog.
+  SharedInodeList watched_files{std::bind_front(&KernelInodes::record_hidden_size, &kernel_inodes)};
   DirectoryPages directory_pages;
   SuperblockPin superblock_pin;
   HandleTable handles;

@@ -245,6 +245,14 @@ std::optional<uint64_t> KernelInodes::find_size_before_raises(InodeId inode) {
   return stripe.find_size_before_raises(inode);
 }
 
+void KernelInodes::record_hidden_size(InodeId inode, uint64_t size) {
+  access_state(inode, [&](State& state) {
+    state.add_former_size(size);
+    ++state.change_count;
+    state.is_certain = false;
+  });
+}
+
 void KernelInodes::record_smaller_size(InodeId inode, uint64_t end_offset) {
   access_state(inode, [&](State& state) {
     state.raised_size = std::min(state.raised_size, end_offset);

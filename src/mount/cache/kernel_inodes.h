@@ -97,6 +97,8 @@ class KernelInodes {
   /// While a call of raise_size is in progress, returns the size up to which the earlier ones have
   /// finished. No program has been told of a larger one.
   std::optional<uint64_t> find_size_before_raises(InodeId inode);
+  /// The AbortWatchdog has raised the kernel's size to `size`. A reply may have lowered it since.
+  void record_hidden_size(InodeId inode, uint64_t size);
   /// Must precede a READ reply for pages that ends early, upon which the kernel may lower its size.
   /// Also follows a failed asynchronous write, whose successful parts did not raise that size.
   void record_smaller_size(InodeId inode, uint64_t end_offset);

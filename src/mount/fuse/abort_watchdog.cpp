@@ -41,7 +41,6 @@ constexpr Duration kSeekReturnDelay = 400ms;
 constexpr int kMaxBlockedDropCount = 64;
 /// The kernel refuses a buffer that cannot hold its largest WRITE, of 256 pages and a header.
 constexpr size_t kRequestPageCount = 257;
-constexpr uint64_t kUnreachableSize = uint64_t{1} << 62;
 
 /// Root uses a detached instance, since a container may lack the usual one. Others cannot make one.
 Result<FileDescriptor> open_control_directory() {
@@ -70,17 +69,25 @@ void send_notification(int channel, fuse_notify_code code, Body body, size_t dat
   std::ignore = writev(channel, parts.data(), parts.size());
 }
 
+/// The kernel reports the end of a file from its own size. With this size, every read sends a
+/// request instead.
+void raise_size(int channel, const SharedInodeList::Slot& file) {
+  send_notification(
+      channel, FUSE_NOTIFY_STORE,
+      fuse_notify_store_out{
+          .nodeid = file.get_inode(), .offset = file.get_hidden_size() - 1, .size = 1},
+      1);
+}
+
+void drop_pages(int channel, InodeId inode) {
+  send_notification(channel, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode});
+}
+
 /// Raises only the sizes of the files that have had no SEEK_END since `seek_limit`.
 [[noreturn]] void drop_remaining_files(int channel, SharedInodeList& files, TimePoint seek_limit) {
-  while (const auto inode = files.take_next_inode()) {
-    // The kernel reports the end of a file from its own size. With this size, every read
-    // sends a request instead, and fails.
-    if (files.get_last_seek_time(*inode) < seek_limit) {
-      send_notification(
-          channel, FUSE_NOTIFY_STORE,
-          fuse_notify_store_out{.nodeid = *inode, .offset = kUnreachableSize, .size = 1}, 1);
-    }
-    send_notification(channel, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = *inode});
+  while (const auto* file = files.take_next_slot()) {
+    if (file->get_last_seek_time() < seek_limit) raise_size(channel, *file);
+    drop_pages(channel, file->get_inode());
   }
   _exit(0);
 }
@@ -129,20 +136,20 @@ bool is_parent_stopped(int status_file, const Buffer& buffer) {
 }
 
 /// A drop blocks at a dirty or locked page until the parent continues.
-void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
+void drop_pages_of_stopped_parent(int channel, SharedInodeList& files) {
   using Cursor = std::atomic<size_t>;
   void* memory =
       mmap(nullptr, sizeof(Cursor), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return;
   Cursor& cursor = *new (memory) Cursor(0);
   size_t previous_index = 0;
-  for (int count = 0; count < kMaxBlockedDropCount && files.find_inode(cursor);) {
+  for (int count = 0; count < kMaxBlockedDropCount && files.find_slot(cursor) != nullptr;) {
     if (const size_t index = cursor; std::exchange(previous_index, index) == index) {
       ++count;
       if (fork() == 0) {
-        while (const auto inode = files.find_inode(cursor++)) {
-          send_notification(channel, FUSE_NOTIFY_INVAL_INODE,
-                            fuse_notify_inval_inode_out{.ino = *inode});
+        while (auto* file = files.find_slot(cursor++)) {
+          file->hide_size([&](InodeId inode) { drop_pages(channel, inode); },
+                          [&] { raise_size(channel, *file); });
         }
         _exit(0);
       }
@@ -193,7 +200,7 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
 }  // namespace
 
 Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int channel,
-                                                            SharedInodeList& readable_files) {
+                                                            SharedInodeList& watched_files) {
   const FileDescriptor abort_file = TRY(open_abort_file(device));
   const FileDescriptor status_file = TRY(open_file("/proc/self/status", O_RDONLY));
   const FileDescriptor mount_namespace = TRY(pin_mount_namespace());
@@ -203,7 +210,7 @@ Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int ch
   if (child < 0) return make_system_error("fork", "the abort watchdog");
   if (child == 0)
     watch_parent(parent, mount_namespace.get(), status_file.get(), abort_file.get(), channel,
-                 readable_files, buffer);
+                 watched_files, buffer);
   // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));

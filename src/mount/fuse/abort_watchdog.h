@@ -16,13 +16,14 @@ namespace exnode::mount {
 /// invalidation can wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse
 /// open, so neither this process nor the mount's users ever return.
 ///
-/// It also drops the pages while a signal or a debugger keeps this process stopped.
+/// It also drops the pages while a signal or a debugger keeps this process stopped, and hides the
+/// sizes that are not in use; see SharedInodeList.
 class AbortWatchdog {
  public:
   /// `device` is the mount's st_dev, and `channel` its non-blocking descriptor of /dev/fuse. The
   /// calling thread must outlive the result.
   static Result<std::unique_ptr<AbortWatchdog>> start(dev_t device, int channel,
-                                                      SharedInodeList& readable_files);
+                                                      SharedInodeList& watched_files);
 
   AbortWatchdog(const AbortWatchdog&) = delete;
   AbortWatchdog& operator=(const AbortWatchdog&) = delete;

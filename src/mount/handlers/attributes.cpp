@@ -78,6 +78,7 @@ Attributes make_attributes(Request& request, pb::Inode record, KernelInodes::Rep
       S_ISREG(record.mode()) ? mount.file_io->overlay_attributes(record) : record.size();
   mount.access_times.overlay_attributes(record);
   const auto file = mount.pages.find_open_file(record.id()).value_or(PageCache::CachedFile());
+  if (file.reader_count > 0) mount.watched_files.record_size(record.id(), record.size());
   if (file.last_fill > 0 && !is_truncation) {
     mount.synchronizer.extend_size(record, request.get_stop_token());
   } else if (file.may_have_dirty_pages()) {
@@ -214,6 +215,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   // SEEK_END sends a handle, and holds the inode's lock. A cached read sends one without the lock.
   const bool holds_lock = info != nullptr && !get_handle<OpenFile>(info).uses_page_cache;
   if (holds_lock) mount.pages.finish_seeks(inode);
+  const auto size_use = info != nullptr ? mount.watched_files.use_size(inode) : nullptr;
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
   const pb::Inode& record = *found_record;
@@ -255,7 +257,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     mount.pages.invalidate_attributes(inode);
     attributes.st_size = static_cast<off_t>(size);
   }
-  if (info != nullptr) mount.readable_files.record_seek(inode);
+  if (info != nullptr) mount.watched_files.record_seek(inode);
   fuse_reply_attr(request.prepare_reply(), &attributes,
                   track_attribute_reply(request, record, timeout));
   return {};

@@ -73,7 +73,8 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.identity = {inode, info.fh, session, contents.get(), access.can_write};
   file.contents = std::move(contents);
   file.access = access;
-  if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
+  file.watchdog_entry = mount.watched_files.add_handle(inode, access.can_write);
+  mount.watched_files.record_size(inode, mount.synchronizer.get_known_record(inode).size());
   // An unlock finds the files that its process writes by this ID, so it must not be one that exits.
   file.opening_thread = access.can_write ? request.inspector.get_process_id() : request.caller.pid;
   file.updates_atime = access.can_read && (info.flags & O_NOATIME) == 0;
@@ -204,6 +205,7 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   // Only a read into the page cache has no lock owner.
   const bool fills_pages = info->lock_owner == 0;
   const client::FileRange range{static_cast<uint64_t>(offset), offset + size};
+  const auto size_use = fills_pages ? mount.watched_files.use_size(inode) : nullptr;
   const PageCache::Hold fill = fills_pages ? start_fill(mount, inode, range) : nullptr;
   const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
   const bool updates_atime = (info->flags & O_NOATIME) == 0;  // fcntl can change the flag.

@@ -1,19 +1,24 @@
 """Stores, appends and copies whose requests omit something, beside another mount's writes."""
 
 import ctypes
+import fcntl
 import mmap
 import os
 import resource
 import signal
 import struct
+import termios
+import time
 
 import pytest
 
+from small_cluster import suspend_processes
 from support import (KIB, call_with_timeout, capture_error, check_precondition, libc,
-                     make_depot_option, run_command, run_workers)
+                     make_depot_option, run_command, run_workers, start_workers, wait_until)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE = 1
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 
 
 def create_shared_file(cluster, content):
@@ -97,6 +102,48 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
         assert call_with_timeout(lambda: mapping[:1], 3) != b"A"
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def read_kernel_size(descriptor):
+    """Sends no request."""
+    status = ctypes.create_string_buffer(256)
+    libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, status)
+    return struct.unpack_from("Q", status, 40)[0]
+
+
+@pytest.mark.parametrize("has_pages", [False, True])
+def test_paused_mount_gives_no_false_end_of_file(cluster, has_pages):
+    paths = create_shared_file(cluster, b"A" * 100)
+    pid = cluster.get_processes()["mount0"]["pid"]
+    source, copy = os.open(paths[0], os.O_RDONLY), os.memfd_create("copy")
+    if has_pages:
+        os.sendfile(os.memfd_create("earlier copy"), source, 0, 100)
+    suspend_processes(pid)
+    try:
+        os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"B" * 100)
+        assert wait_until(lambda: read_kernel_size(source) > 200, 30)
+        assert fcntl.ioctl(source, termios.FIONREAD, bytes(4)) == struct.pack("i", 100)
+        wait_for_copy = start_workers(lambda _: os.sendfile(copy, source, 0, 64 * KIB), 1)
+        time.sleep(0.2)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert (wait_for_copy(), os.pread(copy, 64 * KIB, 0)) == ([200], b"A" * 100 + b"B" * 100)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_append_after_pause_has_the_offset_of_the_end(cluster, is_closed):
+    paths = create_shared_file(cluster, b"A" * 100)
+    pid = cluster.get_processes()["mount0"]["pid"]
+    reader = os.open(paths[0], os.O_RDONLY)
+    suspend_processes(pid)
+    is_hidden = wait_until(lambda: read_kernel_size(reader) > 100, 30)
+    os.kill(pid, signal.SIGCONT)
+    assert is_hidden
+    if is_closed:
+        os.close(reader)
+    writer = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
+    os.write(writer, b"B")
+    assert (os.lseek(writer, 0, os.SEEK_CUR), paths[0].read_bytes()) == (101, b"A" * 100 + b"B")
 
 
 @pytest.mark.parametrize("segment_size, record_count", [
