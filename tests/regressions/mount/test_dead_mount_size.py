@@ -1,4 +1,4 @@
-"""RC6, NW6: an AIO read on a handle of a dead mount, of bytes that another mount has since saved."""
+"""RC6, NW6: an AIO read on a dead mount, of bytes that another mount has since saved."""
 
 import ctypes
 import os
