@@ -75,7 +75,7 @@ std::optional<LatencySignal::Estimate> LatencySignal::estimate_paired_slowdown(
     // With the pairs' own variance, a single outlier has a z-score of at most 1.
     const double variance =
         std::max(kPairVarianceFactor * variance_, (square_sum - sum * sum / count) / (count - 1));
-    const Estimate estimate{sum / count, std::sqrt(variance / count)};
+    const Estimate estimate{sum / count, std::sqrt(variance / count), count};
     if (!best || estimate.get_z_score(threshold) > best->get_z_score(threshold)) best = estimate;
   }
   return best;

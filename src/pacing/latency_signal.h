@@ -17,6 +17,7 @@ class LatencySignal {
   struct Estimate {
     double slowdown = 0;
     double standard_error = 0;
+    double pair_count = 0;
 
     /// Returns by how many standard errors the slowdown exceeds `threshold`.
     double get_z_score(double threshold) const { return (slowdown - threshold) / standard_error; }

@@ -20,11 +20,18 @@ constexpr double kMaxReferenceRate = 1.5 * PaceController::kProbeRate;
 /// Shorter gaps in the migration do not end a loaded window.
 constexpr int kMinUnusedIntervalCount = 3;
 
-/// The part of the allowed slowdown that the limit aims at. The rest is for the error of
-/// measurement.
-constexpr double kTargetShare = 0.75;
-/// The same for a percentile that a lower rate did not help.
-constexpr double kToleratedShare = 2;
+// The parts of the p99's allowed increase that the p90 and the p99 may grow by. The p90 is less
+// noisy, but has grown by only half as much as the p99 where cores are scarce.
+constexpr double kP90Share = 0.55;
+constexpr double kP99Share = 0.8;
+/// Stands for the p99, with a margin for a delay that few requests meet.
+constexpr double kTailQuantile = 0.993;
+constexpr double kMaxTailRatio = 4;
+constexpr double kTailRatioWeight = 0.125;
+/// The p99 has outliers, such as at a migration's start. After a noisy slowdown, two pairs suffice.
+constexpr double kMinP99PairCount = 3;
+/// Enlarges the allowance of a class that a lower rate did not help.
+constexpr double kToleranceFactor = 2.4;
 constexpr int kToleranceWindowCount = 120;
 
 // A recent slowdown must exceed its threshold by this many standard errors for a probe.
@@ -43,7 +50,13 @@ constexpr double kMaxDecreaseFactor = 0.6;
 /// right, and soon leaves one that is outdated.
 constexpr double kIncreaseStep = 0.004;
 constexpr double kIncreaseAfterDecrease = 0.02;
-constexpr double kMaxIncrease = 0.06;
+/// While a slowdown is above its threshold but unconfirmed. It may not depend on the rate at all.
+constexpr double kHeldIncrease = 0.005;
+/// A noisy slowdown takes long to detect again, so the increases after it are at most this over its
+/// standard error. That bound is at least kNoisyIncrease, and grows by a factor with each increase.
+constexpr double kIncreaseErrorProduct = 0.0015;
+constexpr double kNoisyIncrease = 0.01;
+constexpr double kMaxIncreaseRecovery = 1.01;
 /// A limit far above the used rate is untested, and does not grow.
 constexpr double kMaxHeadroom = 2;
 
@@ -59,6 +72,10 @@ int get_delay_interval_count(const PaceController::Conditions& conditions) {
 /// Returns the duration of a probe over that of a window.
 double get_probe_length(const PaceController::Conditions& conditions) {
   return 1 + static_cast<double>(get_delay_interval_count(conditions)) / kWindowIntervalCount;
+}
+
+double get_log_latency(const LatencyHistogram& window, double quantile) {
+  return std::log(get_seconds(window.get_quantile(quantile) + kUnmeasuredLatency));
 }
 
 bool is_harmed(std::optional<LatencySignal::Estimate> estimate, double threshold, double z_score) {
@@ -116,15 +133,24 @@ void PaceController::restart_windows() {
 void PaceController::finish_window() {
   for (RequestClass& request_class : classes_ | std::views::values) {
     const LatencyHistogram window = std::exchange(request_class.window, {});
-    for (size_t index = 0; index < kQuantiles.size(); ++index) {
-      LatencySignal& signal = request_class.percentiles[index].signal;
-      if (window.get_count() < kMinWindowSampleCount) {
-        signal.skip_window(is_loaded_);
-      } else {
-        const Duration latency = window.get_quantile(kQuantiles[index]) + kUnmeasuredLatency;
-        signal.add_window(std::log(get_seconds(latency)), is_loaded_, window_index_);
-      }
+    auto& [p90, p99] = request_class.percentiles;
+    if (window.get_count() < kMinWindowSampleCount) {
+      p90.signal.skip_window(is_loaded_);
+      p99.signal.skip_window(is_loaded_);
+      continue;
     }
+    const double p90_value = get_log_latency(window, 0.9);
+    const double p99_value = get_log_latency(window, 0.99);
+    p90.signal.add_window(p90_value, is_loaded_, window_index_);
+    p99.signal.add_window(get_log_latency(window, kTailQuantile), is_loaded_, window_index_);
+    std::optional<double>& tail = request_class.log_tail_ratio;
+    if (!is_loaded_ || !tail) {
+      tail =
+          std::lerp(tail.value_or(p99_value - p90_value), p99_value - p90_value, kTailRatioWeight);
+    }
+    p90.allowance_share = kP90Share * std::min(std::exp(*tail), kMaxTailRatio);
+    p99.allowance_share = kP99Share;
+    p99.min_pair_count = max_increase_ < kMaxIncrease ? 2 : kMinP99PairCount;
   }
   const double used_rate = std::exchange(used_rate_sum_, 0) / std::exchange(interval_count_, 0);
   window_index_ = std::min(window_index_, LatencySignal::kPairWindowCount) + 1;
@@ -148,8 +174,12 @@ void PaceController::finish_window() {
 }
 
 double PaceController::get_threshold(const Percentile& percentile) const {
-  return std::log1p(conditions_.slowdown *
-                    (window_count_ < percentile.tolerance_end ? kToleratedShare : kTargetShare));
+  if (window_count_ < percentile.tolerance_end) return get_tolerated_threshold(percentile);
+  return std::log1p(conditions_.slowdown * percentile.allowance_share);
+}
+
+double PaceController::get_tolerated_threshold(const Percentile& percentile) const {
+  return std::log1p(conditions_.slowdown * percentile.allowance_share * kToleranceFactor);
 }
 
 bool PaceController::decrease_limit(double used_rate) {
@@ -159,7 +189,8 @@ bool PaceController::decrease_limit(double used_rate) {
   for (Percentile& percentile : list_percentiles(classes_)) {
     const double threshold = get_threshold(percentile);
     const auto estimate = percentile.signal.estimate_paired_slowdown(threshold);
-    if (!estimate || estimate->get_z_score(threshold) < kExcessZScore ||
+    if (!estimate || estimate->pair_count < percentile.min_pair_count ||
+        estimate->get_z_score(threshold) < kExcessZScore ||
         estimate->get_z_score(0) <= max_z_score ||
         percentile.signal.get_last_pair().value_or(0) <= threshold) {
       continue;
@@ -172,14 +203,16 @@ bool PaceController::decrease_limit(double used_rate) {
   // A slowdown that is clearly beyond the tolerance keeps the decrease even without an effect,
   // because a delay can stay above the p99 while it becomes rarer.
   decrease_.reset();
-  if (slowdown.get_z_score(std::log1p(conditions_.slowdown * kToleratedShare)) < 1) {
+  if (slowdown.get_z_score(get_tolerated_threshold(*cause)) < 1) {
     decrease_ = {cause, used_rate, limit_};
   }
   const double factor =
       std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown - slowdown.standard_error);
   set_limit(std::min(limit_, used_rate) *
             std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor));
-  increase_ = kIncreaseAfterDecrease;
+  max_increase_ =
+      std::clamp(kIncreaseErrorProduct / slowdown.standard_error, kNoisyIncrease, kMaxIncrease);
+  increase_ = std::min(kIncreaseAfterDecrease, max_increase_);
   probe_debt_ = std::max(0.0, probe_debt_ - 1);
   return true;
 }
@@ -207,17 +240,20 @@ void PaceController::review_decrease(double used_rate) {
 
 void PaceController::increase_limit(double used_rate) {
   if (limit_ > kMaxHeadroom * used_rate) return;
-  for (const Percentile& percentile : list_percentiles(classes_)) {
+  const auto exceeds_threshold = [&](const Percentile& percentile) {
     const double threshold = get_threshold(percentile);
     const auto recent = percentile.signal.estimate_recent_slowdown();
-    if (!recent || recent->get_z_score(threshold) < -kRecentHoldZScore) continue;
-    if (is_harmed(recent, threshold, kRecentHoldZScore) ||
-        is_harmed_in_pairs(percentile.signal, threshold)) {
-      increase_ /= 2;
-      return;
-    }
+    return recent && recent->get_z_score(threshold) >= -kRecentHoldZScore &&
+           (is_harmed(recent, threshold, kRecentHoldZScore) ||
+            is_harmed_in_pairs(percentile.signal, threshold));
+  };
+  if (std::ranges::any_of(list_percentiles(classes_), exceeds_threshold)) {
+    limit_ *= 1 + kHeldIncrease;
+    increase_ = std::min(increase_, max_increase_);
+    return;
   }
-  if (increase_ < kMaxIncrease) increase_ += kIncreaseStep;
+  max_increase_ = std::min(max_increase_ * kMaxIncreaseRecovery, kMaxIncrease);
+  increase_ = std::max(increase_, std::min(increase_ + kIncreaseStep, max_increase_));
   limit_ *= 1 + increase_;
 }
 

@@ -36,18 +36,22 @@ class PaceController {
   std::optional<double> get_rate() const;
 
  private:
-  static constexpr std::array kQuantiles{0.9, 0.99};
-  static constexpr double kInitialIncrease = 0.25;  ///< Of the limit, in one window.
+  // Of the limit, in one window.
+  static constexpr double kInitialIncrease = 0.25;
+  static constexpr double kMaxIncrease = 0.06;
 
   struct Percentile {
     LatencySignal signal;
     /// Until this window, the percentile has a larger allowance, as a lower rate did not help it.
     int64_t tolerance_end = 0;
     double pair_before_decrease = 0;
+    double allowance_share = 1;  ///< Scales Conditions::slowdown.
+    double min_pair_count = 2;   ///< For a decrease.
   };
   struct RequestClass {
     LatencyHistogram window;
-    std::array<Percentile, kQuantiles.size()> percentiles;
+    std::array<Percentile, 2> percentiles;  ///< The p90 and the p99.
+    std::optional<double> log_tail_ratio;   ///< Of the p99 to the p90, in references.
   };
   /// A decrease whose effect is not measured yet.
   struct Decrease {
@@ -59,6 +63,7 @@ class PaceController {
   void restart_windows();
   void finish_window();
   double get_threshold(const Percentile& percentile) const;
+  double get_tolerated_threshold(const Percentile& percentile) const;
   /// Returns whether it has lowered the limit.
   bool decrease_limit(double used_rate);
   /// Restores the limit if the decrease has not helped.
@@ -84,6 +89,7 @@ class PaceController {
   double limit_ = kInitialLimit;
   std::optional<Decrease> decrease_;
   double increase_ = kInitialIncrease;
+  double max_increase_ = kMaxIncrease;
 
   bool is_probing_ = false;
   double probe_debt_ = 0;          // In probes; loaded time pays it off.

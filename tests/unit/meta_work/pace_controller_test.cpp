@@ -87,6 +87,14 @@ TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
   }
 }
 
+TEST(PaceControllerTest, RecoversFromADelayAtTheStartOfAMigration) {
+  const auto summary = simulate_migrations({.delaying_rate = 15e6}, 30s, [](auto& simulation) {
+    simulation.run_for(6s);
+    simulation.delaying_rate = 1e15;
+  });
+  EXPECT_GT(summary.mean_rate, 0.75 * kMaxRate);
+}
+
 TEST(PaceControllerTest, KeepsItsRateIfALowerOneDoesNotHelp) {
   const PaceSimulation model{.knee_rate = 8e6, .max_slowdown = 0.3};
   EXPECT_GT(simulate_migrations(model, 120s).mean_rate, 0.7 * kMaxRate);
