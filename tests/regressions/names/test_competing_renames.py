@@ -15,6 +15,7 @@ from support import (capture_error, check_precondition, create_directory, create
 DIRECTORY_COUNT = 1500
 
 
+@pytest.mark.hard_timeout(600)  # Its 1,500 rounds take as long as the CPUs allow.
 def test_old_name_is_absent_after_rename(cluster):
     """Once mount 1 has renamed `job`, stat on mount 0 does not find it."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
