@@ -198,7 +198,7 @@ Result<CopiedSegment> execute_copy(const Services& services, const ClaimContext&
   const auto time_per_byte =
       order.duration_ms() * 1.0ms / std::max<uint64_t>(get_order_length(order), 1);
   const bool is_paced = claim.priority == pb::PRIORITY_MIGRATION;
-  const bool is_limited = is_paced && services.pace.is_limited(claim.stop_token);
+  if (is_paced) services.pace.wait_for_rate(claim.stop_token);
   const auto acquire_tokens =
       [&, deadline = MigrationRateLimiter::get_deadline(get_order_length(order))](uint64_t cost) {
         if (!is_paced) return;
@@ -208,10 +208,7 @@ Result<CopiedSegment> execute_copy(const Services& services, const ClaimContext&
         }
       };
   // The first reads overlap the reservation.
-  SourceStream source(
-      services.depots, order, claim,
-      is_limited ? step_bytes.value_or(choose_batch_bytes(services.depots, order)) : step_bytes,
-      acquire_tokens);
+  SourceStream source(services.depots, order, claim, step_bytes, acquire_tokens);
   const TimePoint start_time = Clock::now();
   const auto reservation = TRY(reserve_target(services.reservations, claim, order));
   meter.record_shard_wait(start_time);

@@ -88,7 +88,7 @@ void MigrationRateLimiter::request_rate() {
                    });
 }
 
-bool MigrationRateLimiter::is_limited(const std::stop_token& stop_token) {
+void MigrationRateLimiter::wait_for_rate(const std::stop_token& stop_token) {
   std::unique_lock lock(state_->mutex);
   state_->idle_time = Clock::now() + kIdleTimeout;
   if (!state_->is_rate_current) {
@@ -98,7 +98,6 @@ bool MigrationRateLimiter::is_limited(const std::stop_token& stop_token) {
     state_->changed.wait_for(lock, stop_token, kMaxReplyWait,
                              [&] { return state_->is_rate_current; });
   }
-  return state_->rate != 0;
 }
 
 TimePoint MigrationRateLimiter::get_deadline(uint64_t order_length) {

@@ -19,8 +19,8 @@ class MigrationRateLimiter {
   /// Blocks until `size` more bytes may be copied, or until a stop is requested. Returns whether
   /// there is a limit.
   bool acquire_tokens(uint64_t size, TimePoint deadline, const std::stop_token& stop_token);
-  /// Returns whether there is a limit, which after an idle period takes a call to find out.
-  bool is_limited(const std::stop_token& stop_token);
+  /// Call it before a copy. After an idle period, it takes a call to find out the limit.
+  void wait_for_rate(const std::stop_token& stop_token);
 
  private:
   struct State;

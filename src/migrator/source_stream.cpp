@@ -48,8 +48,8 @@ uint64_t get_unavailable_mask(client::DepotPool& depots, const pb::Segment& segm
   return mask;
 }
 
-}  // namespace
-
+/// Returns less beside jobs, whose memory and caches the bytes in flight occupy, and more for a
+/// coded source on disks that seek.
 uint64_t choose_batch_bytes(client::DepotPool& depots, const pb::CopyOrder& order) {
   uint64_t size = has_foreground_activity() ? kBatchBytes / 2 : kBatchBytes;
   for (const pb::Segment& segment : order.segments()) {
@@ -63,6 +63,8 @@ uint64_t choose_batch_bytes(client::DepotPool& depots, const pb::CopyOrder& orde
   }
   return size;
 }
+
+}  // namespace
 
 SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order,
                            const ClaimContext& claim, std::optional<uint64_t> step_bytes,

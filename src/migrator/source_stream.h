@@ -10,10 +10,6 @@
 
 namespace exnode::migrator {
 
-/// Returns less beside jobs, whose memory and caches the bytes in flight occupy, and more for a
-/// coded source on disks that seek.
-uint64_t choose_batch_bytes(client::DepotPool& depots, const pb::CopyOrder& order);
-
 /// Reads the ranges of an order in sequence, a few batches ahead of the caller.
 class SourceStream {
  public:
