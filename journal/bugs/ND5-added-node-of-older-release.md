@@ -6,4 +6,9 @@
 
 **Cause:** The map assigns replicas to a node whatever format version its heartbeat reports, and the older program stops at the log entry that raises the version.
 
-**Not fixed yet,** and it has no test.
+**Fix:** Shard 0 refuses the heartbeat of a node whose program lacks the cluster's version, so that node counts as down. From version 5 an added node is down until
+its first heartbeat, and a node that is down receives no replica.
+
+**Rejected:** A check in `meta add` alone: the runbook starts the node after that command.
+
+**Test:** `tests/regressions/recovery/test_added_node_of_older_release.py`.

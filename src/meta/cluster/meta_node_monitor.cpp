@@ -26,6 +26,17 @@ void MetaNodeMonitor::handle_heartbeat(const Caller& caller, pb::MetaNodeHeartbe
     return callback(make_error(ErrorCode::kConflict, "node_id={} belongs to node '{}'", node.id(),
                                node.name()));
   }
+  if (std::max(request.format_version(), 1U) < cluster->get_map().format_version()) {
+    const auto error =
+        make_error(ErrorCode::kUnsupportedVersion,
+                   "metadata node {} supports metadata version {}, but the cluster has {}; it "
+                   "counts as down until it is upgraded",
+                   request.node(), request.format_version(), cluster->get_map().format_version());
+    if (std::exchange(nodes_[request.node()].format_version, request.format_version()) !=
+        request.format_version())
+      spdlog::error("{}", error.error());
+    return callback(error);
+  }
   nodes_[request.node()] = {context_.get_time(),
                             true,
                             request.format_version(),

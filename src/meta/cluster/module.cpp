@@ -22,6 +22,7 @@ namespace {
 
 constexpr int kMaxPolicyCount = 1024;
 constexpr uint32_t kDefaultReplicaCount = 3;
+constexpr uint32_t kCheckedNodeFormatVersion = 5;
 
 Result<pb::Policy> create_policy(CommandContext& context, const pb::CreatePolicyRequest& request) {
   pb::Policy policy = request.policy();
@@ -65,8 +66,12 @@ Status add_node(pb::ClusterMap& map, const pb::MetaNodeInfo& node) {
                         other.name(), other.id(), other.address());
     }
   }
+  // A new node receives no replica before a heartbeat has shown that its program can apply the log.
+  const bool is_down =
+      map.format_version() >= kCheckedNodeFormatVersion && (entry == nullptr || entry->is_down());
   if (entry == nullptr) entry = map.add_meta_nodes();
   *entry = node;
+  if (is_down) entry->set_is_down(true);
   entry->set_is_draining(false);
   return {};
 }

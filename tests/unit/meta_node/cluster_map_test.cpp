@@ -60,10 +60,16 @@ class ClusterMapTest : public testing::Test {
     return shards_.call(op::kDepotHeartbeat, 0, request).has_value();
   }
 
-  Result<pb::Empty> add_node(NodeId id) {
+  Result<pb::Empty> add_silent_node(NodeId id) {
     pb::AddMetaNodeRequest request;
     *request.mutable_node() = make_node(id);
     return shards_.call(op::kAddMetaNode, 0, request);
+  }
+
+  /// Also marks all nodes as up, as their heartbeats would.
+  Result<pb::Empty> add_node(NodeId id) {
+    TRY(add_silent_node(id));
+    return shards_.call(op::kSetDownNodes, 0, {});
   }
 
   Result<pb::Empty> remove_node(NodeId id) {
@@ -216,12 +222,14 @@ TEST_F(ClusterMapTest, SilentNodeIsDownAndReceivesNoReplicaUntilItReturns) {
       for (const NodeId node : nodes) {
         pb::MetaNodeHeartbeatRequest request;
         request.set_node(node);
+        request.set_format_version(op::kFormatVersion);
         CHECK(shards_.call(op::kMetaNodeHeartbeat, 0, request));
       }
       shards_.advance_time(kTickInterval);
     }
   };
-  ASSERT_TRUE(add_node(4));
+  ASSERT_TRUE(add_silent_node(4));
+  EXPECT_FALSE(complete_placement().contains(4));
   run_with_nodes({1, 2, 3}, 5s);
   EXPECT_FALSE(get_map().meta_nodes(0).is_down());
   EXPECT_TRUE(get_map().meta_nodes(3).is_down());
