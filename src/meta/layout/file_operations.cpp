@@ -16,6 +16,7 @@
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/preconditions.h"
+#include "meta/namespace/retained_charges.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
 #include "protocol/operations/data_changes.h"
@@ -186,12 +187,15 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   ExnodeEditor exnode(context.store, inode.id());
   TRY(check_replaced_count(exnode, extents));
   const uint64_t old_mapped_bytes = inode.mapped_bytes();
+  std::map<PolicyId, uint64_t> replaced_bytes;  // Of earlier policies.
   for (const Extent& extent : extents) {
     TRY(check_writable(segments, extent.segment, inode, context.caller.session));
     TRY(segments.add_reference(extent, inode.id()));
     publish_mutation(context, RangeReplaced{inode.id(), extent.offset, extent.get_end(), segments});
     exnode.map(extent, [&](const Extent& removed) {
       segments.remove_reference(removed);
+      const PolicyId policy = segments.find(removed.segment)->segment().policy();
+      if (policy != inode.policy()) replaced_bytes[policy] += removed.length;
       inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
     });
     inode.set_mapped_bytes(inode.mapped_bytes() + extent.length);
@@ -202,6 +206,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   }
   for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
   segments.flush();
+  lower_retained_charge(context, inode.id(), replaced_bytes);
   record_commit(context, inode, request, extents);
   set_commit_times(context, request, inode);
   if (context.format_version >= op::kLateCommitFormatVersion && request.clears_privileges())

@@ -8,6 +8,8 @@
 namespace exnode::meta {
 namespace {
 
+constexpr uint32_t kLoweredChargeFormatVersion = 5;
+
 Key make_charge_key(InodeId inode) {
   return make_project_key(ProjectTable::kRetainedCharges, {inode});
 }
@@ -125,6 +127,24 @@ void RetainedChargeEditor::apply_differences(pb::Usage& usage) const {
     charge_policy(*usage.mutable_retained_policies(), policy, difference.byte_count,
                   difference.inode_count);
   }
+}
+
+void lower_retained_charge(CommandContext& context, InodeId inode,
+                           const std::map<PolicyId, uint64_t>& replaced_bytes) {
+  if (replaced_bytes.empty() || context.format_version < kLoweredChargeFormatVersion) return;
+  const pb::RetainedCharge old_charge = load_charge(context.store, inode);
+  if (old_charge.policies().empty()) return;
+  pb::RetainedCharge charge = old_charge;
+  charge.clear_policies();
+  for (pb::PolicyUsage part : old_charge.policies()) {
+    if (const auto replaced = replaced_bytes.find(part.policy()); replaced != replaced_bytes.end())
+      part.set_bytes(part.bytes() - std::min(part.bytes(), replaced->second));
+    if (part.bytes() != 0) *charge.add_policies() = part;
+  }
+  if (charge.policies().empty()) charge.Clear();
+  RetainedChargeEditor editor;
+  editor.replace_charge(context.store, inode, old_charge, charge);
+  editor.flush(context.store);
 }
 
 void update_retained_charge(Transaction& store, const pb::Inode& old_inode,

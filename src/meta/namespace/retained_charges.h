@@ -43,6 +43,10 @@ class RetainedChargeEditor {
   std::map<QuotaSubject, std::map<PolicyId, UsageDifference>> differences_;
 };
 
+/// Subtracts the bytes of earlier policies that a write has replaced from the charge of `inode`.
+void lower_retained_charge(CommandContext& context, InodeId inode,
+                           const std::map<PolicyId, uint64_t>& replaced_bytes);
+
 /// Makes the charge of a file follow its deletion (`new_inode` is null), a truncation, or a change
 /// of its user, group or project.
 void update_retained_charge(Transaction& store, const pb::Inode& old_inode,

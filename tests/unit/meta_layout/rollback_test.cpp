@@ -3,6 +3,7 @@
 #include <random>
 
 #include "meta/layout/lineage.h"
+#include "meta/layout/repair.h"
 #include "support/layout_cluster.h"
 
 namespace exnode::meta {
@@ -262,6 +263,26 @@ TEST(RollbackTest, WrongClocksDoNotExhaustTheIds) {
     ASSERT_GT(first_id, previous_id);
   }
   EXPECT_LT(first_id, (uint64_t{1} << kShardShift) / 64);
+}
+
+TEST(InheritedSegmentTest, OnlyTheLeaderClosesItAfterADamageReport) {
+  History history;
+  history.elect_leader(1);
+  const InodeId file = history.create_file();
+  const pb::Segment segment = history.reserve_segment();
+  ASSERT_TRUE(
+      history.commit_extents(file, history.store_bytes(segment, 10), {{0, 10, segment.id(), 0}}));
+  history.elect_leader(2);
+  pb::ReportDamageRequest report;
+  report.set_depot(segment.fragments(0).depot());
+  report.add_allocations(segment.fragments(0).allocation());
+  history.shards.run_command(History::kShard, [&](CommandContext& context) {
+    CHECK(report_damage(context, report));
+    EXPECT_TRUE(find_segment(context.store, segment.id())->is_open());
+  });
+  history.shards.advance_time(kTickInterval);
+  EXPECT_FALSE(find_segment(history.get_store(), segment.id())->is_open());
+  EXPECT_THAT(history.list_index(scan_damaged_segments), testing::ElementsAre(segment.id()));
 }
 
 }  // namespace
