@@ -34,3 +34,10 @@ leader is elected, and then the rollback is accepted.
 
 The loss mark is separate from the release mark, because a lost depot may return. It errs toward `outdated` for a segment that was written after the restore point, for a
 minority of depots that is only silent, and for fragments that were held before format version 5, which count as parts of every segment.
+
+## Two leads that were tried on a cluster
+
+| Lead | Result |
+|---|---|
+| Corrupt held fragments do not mark the backup | They do, once the scrub has read them. All three copies of a deleted file were corrupted, and the backup was `outdated` about a minute after the depots' start, when the scrub begins. By reading, a shard that is marked as rolled back ignores such a report, since it cannot tell a corrupt fragment from one that the lost changes have released, and the depot repeats it only after a restart. That remains |
+| A node that was down accepts an outdated backup | It does: of three nodes, the one that had missed `archiver detach` restored, and the other two refused. A mark is committed by a majority, so a restore of any majority meets a refusal, unless those nodes have lost their `credentials_dir` |

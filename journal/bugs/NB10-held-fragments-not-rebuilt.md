@@ -10,4 +10,13 @@ and the file gave `EIO`, although two rebuilt copies existed.
 **Not fixed.** A restore could use the rebuilt fragments only with a record of each replacement outside both the metadata and the stopped archiver ([options](../outdated-backups.md#lost-disks)).
 Marking the backup once a segment has no spare fragment would pass this test, but would refuse intact backups, save no file, and miss two disks that fail with the metadata.
 
+Four ways to find the rebuilt fragments were examined later. None was built.
+
+| Option | Why not |
+|---|---|
+| Match the depots' unknown allocations by index, length and checksum | Most full fragments have one length, so only the CRC32C decides. A million of each kind give about 230 false matches, and each is a wrong answer |
+| Give a replacement the ID of the fragment that it replaces | An ID could return to a depot that has released it, which breaks I6 |
+| List replacements in each node's `credentials_dir` | The nodes' lists differ, so their restored replicas would, and the lists are usually lost with the metadata |
+| Store the replaced ID with each allocation on the depot, and let a restored shard adopt it | Sound, and the way to a fix. It changes the depots' format and the renewal, must admit depots that the restored map lacks, and still needs a rebuild for deleted and migrated files |
+
 **Test:** `tests/regressions/operations/test_unprotected_backup.py`, an expected failure.

@@ -9,4 +9,7 @@
 **Fix:** No scan starts while most depots are silent. Records of version 4 count by depot, against the smallest parity. A silent minority still marks
 the backup, since a restore cannot know whether those disks return; the refusal says so.
 
+**The rest has no fix within the restore.** Three stopped depots and three destroyed ones leave the same archive and the same files on the metadata hosts, and all daemons are stopped
+during a restore. It must refuse the second case (J60), so it refuses the first too. `--use-outdated` then restores every file.
+
 **Test:** `tests/regressions/operations/test_intact_backup_refusal.py`.

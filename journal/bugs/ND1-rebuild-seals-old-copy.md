@@ -16,4 +16,4 @@ that keeps its tails needs a new state, which every release would have to respec
 
 **Cost:** The repair of such a segment writes all its copies, not one. The old segment keeps its space until the depot returns or is drained ([ND2](ND2-dead-segment-beside-lost-depot.md)).
 
-**Test:** `tests/regressions/recovery/test_old_copy_beside_migrator.py`, and `test_rewrite_of_inherited_segment.py` for the repair.
+**Test:** `tests/regressions/recovery/test_old_copy_beside_migrator.py`, and `test_rewrite_of_inherited_segment.py` for the repair. The report of damage has only a unit test, `InheritedSegmentTest`.
