@@ -51,7 +51,8 @@ def run_script():
         shutil.copy(BIN_DIRECTORY / "exnode", directory)
         executor.submit(enter_mount_namespace, directory).result()
         try:
-            run_as_user("exnode cluster up cluster --mounts 2 --no-throttle")
+            # An archiver would create `cluster` again while a test has renamed it.
+            run_as_user("exnode cluster up cluster --mounts 2 --no-throttle --no-archiver")
             yield run_as_user
         finally:
             run_as_user("exnode cluster down cluster")
