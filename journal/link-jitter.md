@@ -39,7 +39,30 @@ It was deleted. Links of 50 MB/s without steal:
 | Of 3 MB | 20; 120 | 25; 129 |
 | A steady 20 MB/s | 19; 13 | 16; 2 |
 
+## On 24 separate hosts
+
+Two cores each, behind a user-space tunnel, beside jobs. One run each. The first is on other hosts, and the rates of migration are set by different limits, so only the link rates and CPU times compare.
+
+| Version | Stolen time | MB/s copied by a host | The lowest incoming link rate among the hosts, MB/s: median; p10 over time | CPU s/GB of depots and migrators |
+|---|--:|--:|--:|--:|
+| Before | 11% | 24 | 15; 15 | 16 |
+| **Now** | 2% | 18 | 135; 113 | 15 |
+| **Now**, in windows of several forced rates and pauses | 3 to 16% | 0 to 56 | 87; 56 | 19 |
+| With the decay below | 4% | 11 | 17; 10 | 32 |
+
+### Rejected: an unused rate decays
+
+Outgoing rates rise to 450 MB/s on links of 160, because sockets accept a burst faster than the link carries it. So a worker's bursts are not spread.
+[A patch](patches/decay-of-unused-link-rate.patch) measures use over 100 ms, and halves an unused rate every 4 s. In the simulation, the mean queue that a migration of 80 MB/s adds fell from 2.7 to 1.9 ms, and that of 40 MB/s
+from 1.3 to 0.6, at the same throughput.
+
+On the hosts, link rates followed the demand down to about 30 MB/s. Pieces shrank with them, which doubled the CPU time of a byte, and CPU time is what delays jobs there. Jitter then passed for capacities of 10 MB/s. The
+simulation has no cost for a piece. A decay that keeps large pieces was not tried.
+
 ## What remains
 
+- Outgoing rates exceed the link while the demand is light, as above.
+- Stolen time alone makes probes report a shared queue, so such hosts are paced even where the network has capacity to spare.
+- `bench.site --profile links` was not rerun on an idle machine. Only the simulation shows that jobs on capped links are as well protected as before.
 - With steal, pacing allows three quarters of the unpaced rate, and jobs' p99 is still three times that without migration. A pause releases all streams' credits at once.
 - One worker for each host, with a jitter of 4 ms, cannot use 80% of the rate with its credits, so the rate hardly grows.
