@@ -45,8 +45,8 @@ void LatencySignal::skip_window(bool is_loaded) {
   if (!is_loaded) loaded_count_ = 0;
 }
 
-void LatencySignal::clear_pairs() {
-  pairs_.clear();
+void LatencySignal::clear_pairs(bool keeps_last_pair) {
+  while (pairs_.size() > (keeps_last_pair ? 1 : 0)) pairs_.pop_front();
   mean_loaded_.reset();
   loaded_count_ = 0;
 }

@@ -28,7 +28,7 @@ class LatencySignal {
   /// Records a window with too few samples.
   void skip_window(bool is_loaded);
   /// Forgets the pairs after a change of the rate. The next windows pair with the last reference.
-  void clear_pairs();
+  void clear_pairs(bool keeps_last_pair);
 
   /// Returns whether loaded windows have no reference, or are far faster than it.
   bool needs_reference() const;

@@ -19,6 +19,10 @@ constexpr Duration kUnmeasuredLatency = 200us;
 constexpr double kMaxReferenceRate = 1.5 * PaceController::kProbeRate;
 /// Shorter gaps in the migration do not end a loaded window.
 constexpr int kMinUnusedIntervalCount = 3;
+/// After kColdWindowCount without migration, its start is ignored: handshakes and first buffers
+/// slow jobs at any rate.
+constexpr int kStartIntervalCount = 3 * kIntervalsPerSecond;
+constexpr int kColdWindowCount = 10;
 
 // The parts of the p99's allowed increase that the p90 and the p99 may grow by. The p90 is less
 // noisy, but has grown by only half as much as the p99 where cores are scarce.
@@ -28,7 +32,7 @@ constexpr double kP99Share = 0.8;
 constexpr double kTailQuantile = 0.993;
 constexpr double kMaxTailRatio = 4;
 constexpr double kTailRatioWeight = 0.125;
-/// The p99 has outliers, such as at a migration's start. After a noisy slowdown, two pairs suffice.
+/// The p99 has more outliers.
 constexpr double kMinP99PairCount = 3;
 /// Enlarges the allowance of a class that a lower rate did not help.
 constexpr double kToleranceFactor = 2.4;
@@ -39,24 +43,21 @@ constexpr double kProbeZScore = 1.25;
 constexpr double kUrgentProbeZScore = 5;
 // A slowdown above the threshold must exceed zero by this many to lower the limit, or to hold it.
 constexpr double kDecreaseZScore = 3;
-constexpr double kRecentHoldZScore = 2;
-constexpr double kPairedHoldZScore = 1.2;
+constexpr double kRecentHoldZScore = 2.5;
+constexpr double kPairedHoldZScore = 2;
 /// For a decrease, it must also exceed the threshold by this many.
 constexpr double kExcessZScore = 1.5;
 
-constexpr double kMinDecreaseFactor = 0.3;
+constexpr double kMinDecreaseFactor = 0.5;
 constexpr double kMaxDecreaseFactor = 0.6;
+constexpr double kOverloadRatio = 2;
 /// Each increase exceeds the last by this, so that the limit stays near a rate that was almost
 /// right, and soon leaves one that is outdated.
 constexpr double kIncreaseStep = 0.004;
 constexpr double kIncreaseAfterDecrease = 0.02;
 /// While a slowdown is above its threshold but unconfirmed. It may not depend on the rate at all.
-constexpr double kHeldIncrease = 0.005;
-/// A noisy slowdown takes long to detect again, so the increases after it are at most this over its
-/// standard error. That bound is at least kNoisyIncrease, and grows by a factor with each increase.
-constexpr double kIncreaseErrorProduct = 0.0015;
-constexpr double kNoisyIncrease = 0.01;
-constexpr double kMaxIncreaseRecovery = 1.01;
+constexpr double kHeldIncrease = 0.015;
+constexpr double kMaxIncrease = 0.06;
 /// A limit far above the used rate is untested, and does not grow.
 constexpr double kMaxHeadroom = 2;
 
@@ -117,7 +118,11 @@ void PaceController::finish_interval(const Conditions& conditions) {
                                  ? std::min(unused_interval_count_, kMinUnusedIntervalCount) + 1
                                  : 0;
     const bool is_loaded = unused_interval_count_ < kMinUnusedIntervalCount;
-    if (std::exchange(is_loaded_, is_loaded) != is_loaded) return restart_windows();
+    if (std::exchange(is_loaded_, is_loaded) != is_loaded) {
+      restart_windows();
+      if (is_loaded && window_count_ >= cold_start_window_) interval_count_ -= kStartIntervalCount;
+      return;
+    }
   }
   if (++interval_count_ > 0) used_rate_sum_ += conditions.used_rate;
   if (interval_count_ == kWindowIntervalCount) finish_window();
@@ -150,11 +155,12 @@ void PaceController::finish_window() {
     }
     p90.allowance_share = kP90Share * std::min(std::exp(*tail), kMaxTailRatio);
     p99.allowance_share = kP99Share;
-    p99.min_pair_count = max_increase_ < kMaxIncrease ? 2 : kMinP99PairCount;
+    p99.min_pair_count = kMinP99PairCount;
   }
   const double used_rate = std::exchange(used_rate_sum_, 0) / std::exchange(interval_count_, 0);
   window_index_ = std::min(window_index_, LatencySignal::kPairWindowCount) + 1;
   ++window_count_;
+  if (is_loaded_) cold_start_window_ = window_count_ + kColdWindowCount;
   if (!is_probing_) {
     probe_debt_ = std::max(0.0, probe_debt_ - kMaxProbeShare / get_probe_length(conditions_));
   }
@@ -199,20 +205,23 @@ bool PaceController::decrease_limit(double used_rate) {
     slowdown = *estimate;
     max_z_score = estimate->get_z_score(0);
   }
-  if (cause == nullptr || limit_ == kMinLimit) return false;
+  if (cause == nullptr) return false;
+  const double factor =
+      std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown - slowdown.standard_error);
+  const bool is_overload = slowdown.get_z_score(std::log(kOverloadRatio)) > kExcessZScore;
+  const double limit = std::max(
+      std::min(limit_, used_rate) * std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor),
+      is_overload ? kMinOverloadLimit : kMinLimit);
+  if (limit >= limit_) return false;
   // A slowdown that is clearly beyond the tolerance keeps the decrease even without an effect,
   // because a delay can stay above the p99 while it becomes rarer.
   decrease_.reset();
   if (slowdown.get_z_score(get_tolerated_threshold(*cause)) < 1) {
     decrease_ = {cause, used_rate, limit_};
   }
-  const double factor =
-      std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown - slowdown.standard_error);
-  set_limit(std::min(limit_, used_rate) *
-            std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor));
-  max_increase_ =
-      std::clamp(kIncreaseErrorProduct / slowdown.standard_error, kNoisyIncrease, kMaxIncrease);
-  increase_ = std::min(kIncreaseAfterDecrease, max_increase_);
+  // In an overload, the next window can then confirm another decrease without a probe.
+  set_limit(limit, /*keeps_last_pair=*/is_overload);
+  increase_ = kIncreaseAfterDecrease;
   probe_debt_ = std::max(0.0, probe_debt_ - 1);
   return true;
 }
@@ -234,14 +243,15 @@ void PaceController::review_decrease(double used_rate) {
       percentile.tolerance_end = window_count_ + kToleranceWindowCount;
     }
   }
-  set_limit(decrease->limit);
+  set_limit(decrease->limit, /*keeps_last_pair=*/false);
   increase_ = kInitialIncrease;
 }
 
 void PaceController::increase_limit(double used_rate) {
   if (limit_ > kMaxHeadroom * used_rate) return;
   const auto exceeds_threshold = [&](const Percentile& percentile) {
-    const double threshold = get_threshold(percentile);
+    const double threshold =
+        limit_ < kMinLimit ? std::log(kOverloadRatio) : get_threshold(percentile);
     const auto recent = percentile.signal.estimate_recent_slowdown();
     return recent && recent->get_z_score(threshold) >= -kRecentHoldZScore &&
            (is_harmed(recent, threshold, kRecentHoldZScore) ||
@@ -249,11 +259,10 @@ void PaceController::increase_limit(double used_rate) {
   };
   if (std::ranges::any_of(list_percentiles(classes_), exceeds_threshold)) {
     limit_ *= 1 + kHeldIncrease;
-    increase_ = std::min(increase_, max_increase_);
+    increase_ = std::min(increase_, kMaxIncrease);
     return;
   }
-  max_increase_ = std::min(max_increase_ * kMaxIncreaseRecovery, kMaxIncrease);
-  increase_ = std::max(increase_, std::min(increase_ + kIncreaseStep, max_increase_));
+  if (increase_ < kMaxIncrease) increase_ += kIncreaseStep;
   limit_ *= 1 + increase_;
 }
 
@@ -279,11 +288,11 @@ void PaceController::schedule_probe() {
   restart_windows();
 }
 
-void PaceController::set_limit(double limit) {
-  limit_ = std::max(limit, kMinLimit);
+void PaceController::set_limit(double limit, bool keeps_last_pair) {
+  limit_ = limit;
   for (Percentile& percentile : list_percentiles(classes_)) {
     percentile.pair_before_decrease = percentile.signal.get_last_pair().value_or(0);
-    percentile.signal.clear_pairs();
+    percentile.signal.clear_pairs(keeps_last_pair);
   }
   restart_windows();
 }

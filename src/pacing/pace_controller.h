@@ -17,7 +17,8 @@ class PaceController {
  public:
   static constexpr Duration kInterval = 200ms;
   static constexpr double kProbeRate = 4e6;  ///< Like all rates here, in bytes a second.
-  static constexpr double kMinLimit = 8e6;
+  static constexpr double kMinLimit = 20e6;
+  static constexpr double kMinOverloadLimit = 8e6;
   static constexpr double kInitialLimit = 80e6;
 
   struct Conditions {
@@ -36,9 +37,7 @@ class PaceController {
   std::optional<double> get_rate() const;
 
  private:
-  // Of the limit, in one window.
-  static constexpr double kInitialIncrease = 0.25;
-  static constexpr double kMaxIncrease = 0.06;
+  static constexpr double kInitialIncrease = 0.25;  ///< Of the limit, in one window.
 
   struct Percentile {
     LatencySignal signal;
@@ -70,7 +69,7 @@ class PaceController {
   void review_decrease(double used_rate);
   void increase_limit(double used_rate);
   void schedule_probe();
-  void set_limit(double limit);
+  void set_limit(double limit, bool keeps_last_pair);
 
   std::map<std::pair<int, std::string>, RequestClass> classes_;  // By kind and tier.
   Conditions conditions_;
@@ -84,12 +83,12 @@ class PaceController {
   int interval_count_ = 0;
   int window_index_ = 0;  // Since that switch.
   int64_t window_count_ = 0;
-  double used_rate_sum_ = 0;  // Of the open window.
+  int64_t cold_start_window_ = 0;  // From this one on, a migration starts cold.
+  double used_rate_sum_ = 0;       // Of the open window.
 
   double limit_ = kInitialLimit;
   std::optional<Decrease> decrease_;
   double increase_ = kInitialIncrease;
-  double max_increase_ = kMaxIncrease;
 
   bool is_probing_ = false;
   double probe_debt_ = 0;          // In probes; loaded time pays it off.

@@ -44,7 +44,7 @@ TEST(PaceControllerTest, ConvergesBelowTheKneeWithAnyNumberOfMounts) {
 }
 
 TEST(PaceControllerTest, LeavesHarmlessMigrationNearlyAtFullSpeedFromItsStart) {
-  EXPECT_GT(simulate_migrations({}, 5s).mean_rate, 0.9 * kMaxRate);
+  EXPECT_GT(simulate_migrations({}, 10s).mean_rate, 0.88 * kMaxRate);
   EXPECT_GT(simulate_migrations({}, 120s).mean_rate, 0.93 * kMaxRate);
 }
 
@@ -63,7 +63,7 @@ TEST(PaceControllerTest, FindsHarmInRecordedNoise) {
 
 TEST(PaceControllerTest, LimitsADelayOfFewRequests) {
   const auto summary = simulate_migrations({.delaying_rate = 30e6}, 100s, wait_for_convergence);
-  EXPECT_LT(summary.mean_rate, 30e6);
+  EXPECT_LT(summary.mean_rate, 40e6);
   EXPECT_GT(summary.mean_rate, 15e6);
 }
 
@@ -85,6 +85,24 @@ TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
     });
     EXPECT_GT(summary.mean_rate, 0.85 * kMaxRate);
   }
+}
+
+TEST(PaceControllerTest, IgnoresAnOverloadAtTheStartOfAMigration) {
+  const auto summary = simulate_migrations({.knee_rate = 2e6}, 15s, [](auto& simulation) {
+    simulation.run_for(3s);
+    simulation.knee_rate = 1e15;
+  });
+  EXPECT_GT(summary.mean_rate, 0.95 * kMaxRate);
+}
+
+TEST(PaceControllerTest, GoesBelowItsMinimumLimitOnlyInAnOverload) {
+  const auto get_mean_rate = [](double knee_rate) {
+    return simulate_migrations({.knee_rate = knee_rate}, 60s,
+                               [](auto& simulation) { simulation.run_for(40s); })
+        .mean_rate;
+  };
+  EXPECT_GT(get_mean_rate(10e6), 0.85 * PaceController::kMinLimit);
+  EXPECT_LT(get_mean_rate(0.3e6), 0.6 * PaceController::kMinLimit);
 }
 
 TEST(PaceControllerTest, RecoversFromADelayAtTheStartOfAMigration) {

@@ -25,23 +25,25 @@ inline constexpr std::array<std::array<uint16_t, 120>, 2> kRecordedNoise{
       69,  126, 80,  156, 55, 50,  50,  29,  21, 24, 27, 36, 24, 35, 33, 80,  61,  79, 67,  76,
       22,  42,  43,  37,  38, 43,  58,  31,  51, 53, 29, 41, 39, 33, 47, 56,  41,  22, 47,  58}}};
 
-/// Mounts with a class of requests for each row of kRecordedNoise, and migrators that slow them.
+/// Mounts with a class of requests of each kind, and migrators that slow them.
 struct PaceSimulation {
+  static constexpr size_t kClassCount = 4;
+
   struct Summary {
     double mean_rate = 0;
     double p99_ratio = 0;  ///< The worst class's, over the same requests without migration.
   };
 
   Summary run_for(Duration duration) {
-    std::array<LatencyHistogram, kRecordedNoise.size()> loaded;
-    std::array<LatencyHistogram, kRecordedNoise.size()> unloaded;
+    std::array<LatencyHistogram, kClassCount> loaded;
+    std::array<LatencyHistogram, kClassCount> unloaded;
     double rate_sum = 0;
     const int64_t interval_count = duration / PaceController::kInterval;
     for (int64_t interval = 0; interval < interval_count; ++interval, ++interval_index) {
       // Migrators learn of a rate one interval late.
       const double rate =
           std::min(std::exchange(next_rate, controller.get_rate().value_or(max_rate)), max_rate);
-      for (size_t index = 0; index < kRecordedNoise.size(); ++index) {
+      for (size_t index = 0; index < kClassCount; ++index) {
         for (int count = 0; count < requests_per_interval; ++count) {
           const Duration latency = draw_latency(index);
           unloaded[index].add_samples(LatencyHistogram::get_bucket_index(latency), 1);
@@ -55,7 +57,7 @@ struct PaceSimulation {
       rate_sum += rate;
     }
     Summary summary{.mean_rate = rate_sum / static_cast<double>(interval_count)};
-    for (size_t index = 0; index < kRecordedNoise.size(); ++index) {
+    for (size_t index = 0; index < kClassCount; ++index) {
       summary.p99_ratio = std::max(summary.p99_ratio, loaded[index].get_quantile(0.99) * 1.0 /
                                                           unloaded[index].get_quantile(0.99));
     }
@@ -63,9 +65,10 @@ struct PaceSimulation {
   }
 
   Duration draw_latency(size_t class_index) {
-    const auto& noise = kRecordedNoise[class_index];
+    const auto& noise = kRecordedNoise[class_index % kRecordedNoise.size()];
     const auto second = static_cast<size_t>(interval_index * controller.kInterval / 1s);
-    const double factor = has_noise ? noise[(seed * 13 + second) % noise.size()] / 10.0 : 1;
+    const double factor =
+        has_noise ? noise[(seed * 13 + class_index / 2 * 47 + second) % noise.size()] / 10.0 : 1;
     return duration_cast<Duration>(median_latency * factor * distribution(random));
   }
 
@@ -104,7 +107,7 @@ struct PaceSimulation {
 
   double next_rate = 0;
   int64_t interval_index = 0;
-  std::deque<std::array<pb::LatencySamples, kRecordedNoise.size()>> reports;
+  std::deque<std::array<pb::LatencySamples, kClassCount>> reports;
   PaceController controller;
   std::mt19937_64 random{seed};
   std::lognormal_distribution<double> distribution{0, 0.3};
