@@ -75,6 +75,41 @@ TEST_F(LocalityTest, EachOrderOfAScatteredFileIsLocalToAHostAndEachByteIsCopiedO
   EXPECT_EQ(copied_bytes_, 400 * kMiB);
 }
 
+TEST_F(LocalityTest, JobEndsDespiteChangesToFilesWithDeferredRanges) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 20; ++round) {
+    SCOPED_TRACE(round);
+    const InodeId directory = create_directory(kRootInode, std::to_string(round), 0);
+    std::map<std::string, InodeId> files;
+    for (int index = 0; index < 30; ++index) {
+      const std::string name = std::to_string(index);
+      const InodeId file = files[name] = create_file(directory, name, 0);
+      for (uint64_t offset = 0; offset == 0 || random() % 2 == 0; offset += 8 * kMiB) {
+        write_range(file, offset, (4 * kKiB) << random() % 12);
+      }
+    }
+    const uint64_t job = start_job(directory, kCapacity);
+    const bool is_cancelled = round % 4 == 0;
+    for (int step = 0; step < 400 && !has_ended(get_job(job)); ++step) {
+      const pb::Claim claim = take_claim(fmt::format("ssd{}", random() % 7));
+      // The other claims expire.
+      if (claim.id() != 0 && random() % 4 != 0) execute_claim(0, claim);
+      if (step == 2 && is_cancelled) set_job_state(job, pb::Job::STATE_CANCELLED);
+      if (const auto file = files.find(std::to_string(random() % 90)); file != files.end()) {
+        remove_file(directory, file->first);
+        files.erase(file);
+      }
+      shards_.advance_time(kTickInterval);
+    }
+
+    ASSERT_EQ(get_job(job).state(),
+              is_cancelled ? pb::Job::STATE_CANCELLED : pb::Job::STATE_SUCCEEDED);
+    ASSERT_TRUE(shards_.run_until([&] { return count_tasks(0) == 0; }));
+    for (const auto& [name, file] : files)
+      EXPECT_TRUE(is_cancelled || is_migrated(file, kCapacity));
+  }
+}
+
 TEST_F(LocalityTest, ExpiredOrderIsPlannedAgainBetweenItsDeferredRanges) {
   const InodeId file = queue_file(40, 3 * kMiB);
   for (int count = 0; count < 3; ++count) ASSERT_NE(take_claim(kRemoteHost).id(), 0);
