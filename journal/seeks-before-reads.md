@@ -132,7 +132,7 @@ difference from the first row; it may be noise. The valid run on cores, 340 MB/s
 ## Resent segments
 
 The six runs resent no segment during their windows. All resends fell into the 13 to 41 s in which four clients wrote the data set as fast as they could: 126 to 647 by the mounts, and 1 to 16 by the
-migrators. So they are false stalls of saturated depots, and mostly not the migrators'. They do not affect the measured rate. Which of `AppendWindow`'s conditions fires was not traced, and nothing was changed.
+migrators. So they are false stalls of saturated depots, and mostly not the migrators'. They do not affect the measured rate. [H10](bugs/H10-resent-segments.md) has the cause and the fix.
 
 ## Links
 
