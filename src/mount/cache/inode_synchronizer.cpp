@@ -196,7 +196,7 @@ void InodeSynchronizer::schedule_expiry(InodeId inode, uint64_t change_count) {
   });
 }
 
-bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) {
+bool InodeSynchronizer::expire_recent_sizes(InodeId inode, Duration timeout) {
   if (!kernel_inodes_.find_recent_change(inode) ||
       pages_.find_open_file(inode).value_or(PageCache::CachedFile()).writer_count == 0)
     return true;
@@ -206,7 +206,7 @@ bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) 
     return kernel_inodes_.has_only_known_writes(inode) &&
            pages_.find_activity_age(inode, PageCache::Activity::kFlush);
   };
-  if (!waits_for_lock || is_saving_known_writes()) {
+  if (timeout == 0s || is_saving_known_writes()) {
     schedule_expiry(inode, change_count);
     return true;
   }
@@ -216,7 +216,7 @@ bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) 
   });
   const auto completion = expire.get_future();
   self_client_.wait_for_file_lock(inode, std::move(expire));
-  const TimePoint deadline = Clock::now() + kMaxLockDelay;
+  const TimePoint deadline = Clock::now() + timeout;
   while (completion.wait_for(kLockPollInterval) != std::future_status::ready) {
     if (Clock::now() > deadline || is_saving_known_writes()) break;
   }
@@ -242,7 +242,8 @@ bool InodeSynchronizer::synchronize_attributes(const pb::Inode& saved_record,
   if (!kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(), probe,
                                          waits_for_forced_reply))
     return false;
-  if (!status || expire_recent_sizes(record.id(), waits_for_forced_reply)) return true;
+  if (!status || expire_recent_sizes(record.id(), waits_for_forced_reply ? kMaxLockDelay : 0s))
+    return true;
   return synchronize_attributes(saved_record, stop_token, waits_for_forced_reply);
 }
 

@@ -57,8 +57,9 @@ class InodeSynchronizer {
   /// Updates the attributes, with the size. Returns false if the kernel ignored the update.
   bool synchronize_attributes(const pb::Inode& saved_record, const std::stop_token& stop_token,
                               bool waits_for_forced_reply = true);
-  /// See KernelInodes. If the lock is not free soon, continues in the background and returns true.
-  bool expire_recent_sizes(InodeId inode, bool waits_for_lock);
+  /// See KernelInodes. If the lock is not free within `timeout`, continues in the background and
+  /// returns true.
+  bool expire_recent_sizes(InodeId inode, Duration timeout);
   /// Must precede a reply to stat. While this mount resizes the regular file `inode`, the kernel
   /// ignores replies and may report its own size instead, so this waits until that size is valid.
   Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);

@@ -29,6 +29,8 @@ using client::FlushCause;
 constexpr size_t kMaxTwiceCachedLength = 128 * kKiB;
 /// A FLUSH then waits for the earlier writes without a thread.
 constexpr Duration kEarlierWriteTimeout = 100ms;
+/// No holder of the inode's lock waits for a writable open, but it may wait for an outage.
+constexpr Duration kOpenLockTimeout = 500ms;
 constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
@@ -98,7 +100,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   info.keep_cache = 1;
   // An expiry that finds the kernel's size uncertain leaves all sizes recent.
   while (mount.synchronizer.synchronize_inode(record, stop_token) && access.can_write &&
-         !mount.synchronizer.expire_recent_sizes(inode, /*waits_for_lock=*/true)) {
+         !mount.synchronizer.expire_recent_sizes(inode, kOpenLockTimeout)) {
   }
   return record;
 }

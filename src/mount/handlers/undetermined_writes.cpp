@@ -46,7 +46,7 @@ Status UndeterminedWrites::finish_write(Request& request, const Transfer& write,
   const pb::Inode record = TRY(mount.names.get_inode(write.inode, stop_token));
   if (mount.synchronizer.synchronize_attributes(record, stop_token,
                                                 /*waits_for_forced_reply=*/false))
-    mount.synchronizer.expire_recent_sizes(write.inode, /*waits_for_lock=*/false);
+    mount.synchronizer.expire_recent_sizes(write.inode, /*timeout=*/0s);
   // A repetition would append the saved parts again.
   if (previous_part.end_offset == write.offset && previous_part.may_continue) {
     return make_error(
