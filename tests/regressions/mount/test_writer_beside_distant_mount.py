@@ -1,4 +1,4 @@
-"""NW5: a distant mount's synchronous writes block another mount's write for as long as they run."""
+"""NW5: a distant mount's synchronous writes delay another mount's write by a few round trips."""
 
 import os
 import runpy
@@ -11,7 +11,7 @@ from support import measure_seconds, run_workers
 
 
 @pytest.mark.scale
-@pytest.mark.parametrize("delay_seconds", [0.6, pytest.param(0.05, id="control")])
+@pytest.mark.parametrize("delay_seconds", [0.6, 0.7, pytest.param(0.05, id="control")])
 def test_write_beside_distant_writer_returns(cluster, delay_seconds):
     helpers = runpy.run_path(Path(__file__).with_name("test_stopping_mount.py"))
     helpers["create_proxied_cluster"](cluster, delay_seconds)
@@ -26,4 +26,5 @@ def test_write_beside_distant_writer_returns(cluster, delay_seconds):
         return max(durations)
 
     stall_seconds = run_workers(overwrite_own_range, 2)[1]
-    assert stall_seconds < 30, f"a write on the near mount took {stall_seconds=:.1f}"
+    print(f"{delay_seconds=}, {stall_seconds=:.1f}")
+    assert stall_seconds < 4, f"a write on the near mount took {stall_seconds=:.1f}"

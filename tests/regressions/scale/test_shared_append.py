@@ -115,16 +115,19 @@ def test_messages_per_creation_in_open_directory_do_not_grow_with_mounts(cluster
     assert results[200] <= MAX_MESSAGES_PER_APPEND, results
 
 
-def test_synced_write_reaches_every_holder_through_rounds(cluster):
-    """10 mounts map one file and each write one byte at once, so revocations share rounds."""
-    mount_count = 10
+@pytest.mark.parametrize("mount_count, write_count", [
+    pytest.param(10, 20, id="rounds"),
+    pytest.param(140, 4, id="paused_rounds_and_long_heartbeats", marks=pytest.mark.scale),
+])
+def test_synced_write_reaches_every_holder_through_rounds(cluster, mount_count, write_count):
+    """All mounts map one file and each write one byte at once, so revocations share rounds."""
     create_cluster(cluster, mount_count, "--meta-shards=1")
     (cluster.mounts[0] / "file").write_bytes(bytes(mount_count))
 
     def write_and_check(index):
         descriptor = os.open(cluster.mounts[index] / "file", os.O_WRONLY)
         stale_reads = []
-        for value in range(1, 21):
+        for value in range(1, write_count + 1):
             os.pwrite(descriptor, bytes([value]), index)
             os.fsync(descriptor)
             stale_reads += [(index, value, reader) for reader, mapping in enumerate(mappings)
