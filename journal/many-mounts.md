@@ -49,7 +49,7 @@ share 49 files.
 | Replace a long list of holders by "everyone" | Rejected by reasoning: a change would then wait for mounts that never read the key |
 | A sparse bitmap of holders for each key | Chosen. A key with 2,000 holders takes 3 units of the limit instead of 2,000 |
 
-By that arithmetic, a shard keeps 98,000 files for up to 768 mounts, and 32,000 files for 2,000 mounts.
+By that arithmetic, a shard keeps 98,000 files for up to 768 mounts, and 32,000 files for 2,000 mounts. [J58](bugs/J58-lease-table-capacity.md) has raised that since.
 
 With 64 mounts that repeat `stat` on 3,000 files, in one run each: 1.07 requests and 1.99 revocations for each call before, and 0.01 and none
 after; 4,969 and 25,487 calls a second. 2,000 holders have only a unit test.
@@ -86,6 +86,5 @@ the directory, each path through it costs a request. A create in a directory of 
 
 ## What remains
 
-- 100,000 files on one shard still overflow the table of leases with 2,000 mounts.
 - A change of a shared open file costs work on every mount.
 - The requests for a changing directory's attributes.

@@ -14,4 +14,4 @@ A deferred revocation is pending from the time of the change, so every reply tha
 slow network. The holder's queue never contains it before then, so a renewal still carries all queued revocations.
 
 A round ends after 100 ms, plus 5 ms for each holder, without an acknowledgment, because its last holder may be waiting for its own commit, which waits for the next round. Records with fewer than 8
-holders have no rounds, and neither has a single writer that waits for each commit.
+holders have no rounds, and neither has a single writer that waits for each commit. Large rounds are [followed by a pause](lateness-without-load.md#rounds-and-the-thread-that-sends-them).

@@ -1,4 +1,4 @@
-# NS2: a one-way partition marks a healthy depot as down (open)
+# NS2: a one-way partition marked a healthy depot as down
 
 **Found by.** An independent, model-run test.
 
@@ -8,6 +8,7 @@ release cba6541.
 **Cause (from reading).** The reply to a heartbeat that the node already held still arrives. `NodeLink::record_reply` then moves the deadline 3.3 s ahead, although the depot's
 own call is unanswered.
 
-**Fix to try.** Keep the short deadline while a call is outstanding.
+**Fix.** A reply confirms only the requests that were sent no later than its own. While a later one is unconfirmed, the deadline stays 300 ms ahead. Keeping it short for as long as any call is outstanding was
+rejected, as each lock wait would then probe three times a second.
 
-**Test.** `tests/regressions/scale/test_depot_in_one_way_partition.py`, an expected failure.
+**Test.** `tests/regressions/scale/test_depot_in_one_way_partition.py`: no depot became `down` in its 8 partitions.

@@ -1,4 +1,4 @@
-# NS3: `fsck` waits 30 s for a depot that has just been paused (open)
+# NS3: `fsck` waited 30 s for a depot that had just been paused
 
 **Found by.** An independent, model-run test of the fix of [SC2](SC2-queued-handshakes.md), which caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A pending handshake fails after 5 s only for a depot that the map shows as down at the start. Doing so for all would report a busy depot as unreachable, which is worse.
 
-**Fix to try.** End the wait once the current map shows the depot as down.
+**Fix.** After 5 s, `fsck` stops waiting for a depot that has never answered as soon as the current map shows it as down.
 
-**Test.** `tests/regressions/scale/test_fsck_beside_paused_depot.py`, an expected failure.
+**Test.** `tests/regressions/scale/test_fsck_beside_paused_depot.py`.

@@ -14,8 +14,13 @@ arrived. An old series of retries could also join a new one, and so never run ou
 | During a lapse, every fourth attempt sends a request | 1.2, 15, 20 and 29 s |
 | Every attempt does (chosen) | 1.2, 6.7, 11 and 22 s |
 
-**Test.** `tests/regressions/mount/test_writer_beside_distant_mount.py`.
+**The second fix.** Those writes still waited for up to 64 round trips of the distant mount. [A lapse no longer voids a grant](../lateness-without-load.md#leases-after-a-lapse), so a revocation now ends with its first one.
 
-**Cost.** A mount whose leases have lapsed sends up to 64 requests for a revocation again, now up to 100 ms apart.
+| Delay, s | 0.59 | 0.6 | 0.65 | 0.7 |
+|---|--:|--:|--:|--:|
+| Longest write in 50 s before, s | 1.9 | 8.8 | 4.6 | 7.1 |
+| After | 1.4 | 1.8 | 2.0 | 2.1 |
 
-**Remaining.** Such a write still waits for seconds, up to 64 round trips of the distant mount.
+That is one run of each, all at the same time on four loaded cores.
+
+**Test.** `tests/regressions/mount/test_writer_beside_distant_mount.py`, whose limit went from 30 s to 4.

@@ -26,9 +26,6 @@
 | 50 mounts, and a leader with at most a twentieth of a core | 19 to 46, of which 4 to 6 are revocations. No relay, election or down depot |
 | 200 mounts, with a stall timeout of 100 ms for any round and without the delay of periodic refreshes | 31.5, and 33.9 with a fifth of a core; before, 133 and 59. No election or down depot |
 
-**Remaining.** While a starved leader lets leases lapse, path walks are uncached and each lapse refreshes the open files. That costs 5 to 8 `get_inodes` a second from each
-mount, so the count grows with the overload's duration, and can exceed the test's 20. Stopping `lease_inode` at its first accepted grant during a lapse had no effect above the noise.
-
 **Test.** `tests/regressions/scale/test_shared_append.py`, `tests/unit/meta_node/revocation_round_test.cpp` and
 `ChannelTest.BusyThreadsDelayNoControlChannelAndNoDepot`. In the simulation, every second node uses rounds for any number of holders.
 
@@ -47,4 +44,19 @@ One run of `make scale-test`'s files at 6885b520, on 32 idle cores. The figures 
 | Creations in one open directory | 4.0 | 4.0 | 4.3 | 4.5 |
 
 None of the append cases had an election or a down depot. With a leader that has a fifth of a core, 200 mounts still cost 34.8 messages for each append, nearly all
-`get_inodes`; the median call took 7.8 s, and there was one election. That case stays an expected failure. In the same run, the tests of SC2, SC3, SC4 and SC6 passed.
+`get_inodes`; the median call took 7.8 s, and there was one election. In the same run, the tests of SC2, SC3, SC4 and SC6 passed.
+
+## The remainder
+
+While a starved leader let leases lapse, each lapse dropped the mounts' caches and refreshed their open files. Stopping `lease_inode` at its first accepted grant had no effect above the noise.
+[The changes that did](../lateness-without-load.md) brought that case to 13.5, 14.8 and 15.9 messages for each append, without an election, against 21.6 and one election in one run on the same loaded cores. With a whole
+core for the leader, 200 mounts took 16.7 and 17.2 messages against 29.1 and 34.0; up to 100 mounts, the difference was within the noise. An idle machine has not been measured again.
+
+Two more costs grew with the mounts:
+
+| Cause | Fix |
+|---|---|
+| A contended append read up to 1,024 records of earlier changes, on each replica, and was refused beyond that | Each such append records the data version that only appends have followed, so the check reads one record. This is part of format version 5 |
+| The eviction of a session was proposed again every 500 ms until it was applied | One proposal is in flight at a time. No test shows this |
+
+The first has `FileOperationsTest.AcceptsAnyNumberOfAppendsFromOneDataVersionUntilAResize`.

@@ -23,5 +23,10 @@ writes a second would take about 40% of its time (estimated).
 **Cost.** A new connection to a paused process fails after 60 s instead of 5. Calls have their own timeouts, or follow the cluster map, which shows a paused
 depot as down after 2 s.
 
+**After a restart.** A reader of the code suspected that the `EIO` would return for a mount whose last connection had failed, since only a reply cleared that state. It did: after a restart of three depots with
+0.7% of a core each, 97 of 200 reads failed at 21 s. Now the first new TCP connection after a failure counts as progress once it is 500 ms old, and all 200 succeeded within 40 s. Such a connection is not reported as
+unreachable either. A peer that accepts and never answers therefore gives `EIO` after about 85 s instead of 25 (computed). The first two attempts to reproduce it passed: the mounts had reconnected before the depots were slowed, and then the queue
+took only 19 s.
+
 **Remaining.** A pending handshake still counts as a silent depot for hedging, so a mount may connect to all three copies. A starting daemon reconnects after
-each attempt of 2 or 5 s; it retries for ever, but needs a metadata node's queue to be shorter than that.
+each attempt of 2 or 5 s; it retries for ever, but needs a metadata node's queue to be shorter than that. A mount whose requests take 1.5 s does not start.

@@ -14,4 +14,4 @@ still wakes all, as failover waits for them.
 
 **Cost.** The period is 300 ms instead of 300 to 350. With 2,600 clients, the last learns of a new map up to 0.3 s later.
 
-**Remaining.** A mount without cached values still renews every 300 ms.
+**Remaining.** A mount without cached values still renews, [every 600 ms](../lateness-without-load.md#the-rate-of-heartbeats) in a large cluster.

@@ -14,4 +14,7 @@ poll for each shard would cost nothing at all, but needs a new operation beside 
 
 **Cost.** `job list` can show a paused job's counters up to a minute late. With over 16 jobs, the end of one that has waited is noticed later by up to that limit.
 
-**Remaining.** Each start of a job still sends the whole job table to each of its shards.
+**After a failover,** each job read the whole table and sent it to each of its shards, which is quadratic: 260 tables for 64 jobs on 4 shards. The jobs now share one read, and those that ask during a call to a shard share the
+next call. The test requires fewer than 64.
+
+**Remaining.** A start by itself still sends the whole table to each of its shards. Shard 0 and each shard also store it as one record, so sending only the change would need a new format on both.
