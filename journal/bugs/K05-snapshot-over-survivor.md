@@ -55,3 +55,7 @@ restarted, and could not be elected. `append_entries` and `handle_snapshot` are 
 
 The test now blocks the syncs of the other two nodes with the fault shim, copies them, and kills the survivor once its log has the `mkdir`. Nothing
 can commit in between. It has no retry, always requires a saved replica, and passed 40 of 40 runs at a load average of 300 to 450.
+
+**J2, repeated with logs kept.** The first test's set-up ran 90 more times, one attempt each, on two busy cores. In 85 the survivor's log had the `mkdir` and the recovery returned
+it: 78 times from a saved replica, and 7 times from the survivor itself. The other 5 ended in the first race of the table, before the survivor took part. The present test passed 100 of 100 runs.
+The loss did not recur, so its cause is still only inferred.
