@@ -13,7 +13,7 @@ If only the ring has the file, no FLUSH comes. Such a write carries a `pidfd` of
 **What failed.** Waiting for all processes' writes blocked each child of a process whose writes waited for a tier, when it closed its inherited descriptors. By reasoning, the FLUSH of an `execve` deadlocks with a WRITE whose handler reads `/proc/TID/syscall`, which waits for that `execve`. That FLUSH therefore waits only once.
 
 An independent, model-run test then broke the first rule for a thread that had already exited, which was to watch the file's opener: a live parent kept a dead worker's writes (NW2), and a dead one
-cancelled a live process's (NW3). The mount now reads the process before a limit's delay. Otherwise it uses the handle's only known writer, and cancels the write if there is none or several.
+cancelled a live process's (NW3). The mount now reads the process before a limit's delay. Otherwise it uses the [write's lock owner](NW3-cancelled-write-of-exited-thread.md).
 
 **What remains.** Writes that wait longer than that during an `execve` of their process, and a ring's own file if the mount cannot see the process.
 

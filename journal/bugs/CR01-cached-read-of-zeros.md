@@ -16,8 +16,23 @@
 size to its own end. If another mount's truncation has lowered the size in between, the kernel takes the padding of the last page for contents.
 Direct reads do not use that size.
 
-**Not attempted again.** R18 lists the failed attempts. The likely fix is to lower the kernel's size only while holding the inode's lock, which
+**The idea.** R18 lists the failed attempts. The likely fix is to lower the kernel's size only while holding the inode's lock, which
 an append holds from start to end. Every reply that carries a size would have to change, and synchronous appenders hold that lock while they
 wait for each other's revocations.
+
+**Attempt ([patch](../patches/CR1.patch)).** Taking that lock after the truncation would deadlock, since the append's return waits for the pages of the fills that wait for the size. So a prototype takes it at
+the truncation's *intent*, while the file is still whole, and keeps it until the kernel has the new size. It holds the lock by delaying its reply to a REMOVEXATTR of its own. In the second version, later intents share that hold.
+
+| On 2 shared cores and tmpfs | Without | First version | Second version |
+|---|--:|--:|--:|
+| `sendfile`: distinct replies with zeros | 22 in 40 s | 0 in 60 s | 0 in 40 s |
+| Its writers' calls in 20 s | 1,820 | 770 | 1,220 |
+| Their stalls over 0.8 s | 0 | 15 | 0 |
+| Cached `read`: distinct replies with zeros | 1 in 113,000 | 2 in 3,800 | 0 in 2,100 |
+| Its writers' calls in 25 s | 3,700 | 440 | 490 |
+| Stalls of all its processes in 25 s | 0 | 22 | 27 |
+
+It was not kept. With cached reads, the case of this bug, writers were 7 times and readers 27 times slower, for a reason that was not traced. It also works only for root, and was not tried beside dirty pages or an outage.
+It is the first attempt that removed the zeros from `sendfile`, so those stalls are worth tracing.
 
 **Test.** `test_append_beside_remote_truncation_shows_no_zeros` in `tests/regressions/mappings/test_cached_reads.py`, an expected failure.

@@ -9,7 +9,7 @@
 **Attempt.** While another handle has a pending loss, page fills failed with `EIO`. That passed the tests of
 K12 and of K14's mapping, and failed three cases of
 `test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss`: one idle handle would keep every new
-process from mapping the file. It was undone. A second node ID for later handles was not built.
+process from mapping the file. It was undone. [K14](K14-false-end-after-loss.md) has the attempt with a second node ID.
 
 **Given up:** a second attempt failed those fills only if the older handle had filled pages itself. It passed this test.
 But while that process stayed idle, every new mapping of the page gave `SIGBUS`, also for its saved bytes. One idle

@@ -17,6 +17,18 @@ In a trial, an untraceable append of 2 MiB and two appends of 1 MiB sent request
 
 **Second fix.** [long-appends.md](../long-appends.md) covers 16 MiB, changing buffers and asynchronous `O_APPEND` calls. Longer records and untraceable callers remain.
 
+**Attempt with a lease on the end ([patch](../patches/K15.patch)).** A prototype held a commit intent of 30 s from the first part of a longer append to the commit of its last. The expected failure passed.
+In one run each, another mount then appended one byte during an append of 96 MiB:
+
+| Fault | That byte's wait | Its offset |
+|---|--:|---|
+| None | 2.8 s | After the record |
+| The shard's leader is killed | 1.0 s | Inside it, at 2 MiB |
+| The long writer's mount is paused | 30 s | Inside it, at 1 MiB |
+| That mount is killed | 30 s | After a partial record |
+
+So a fault still tears the record without an error, and now also stalls other mounts for the lease. It was undone. Not tried: uploading the parts without a commit, and committing all their extents in one command.
+
 **Test.** `tests/regressions/mappings/test_long_appends.py`; `test_two_mounts.py`, with one expected failure.
 
 **Cost.** One read of `/proc` for each append of 256 bytes or more. Measured in three alternating runs against

@@ -27,6 +27,7 @@ follow the move.
 server. So the dentry must move before the other mount's `rename` returns. Only a lookup of the new name moves one, and in
 that trial it blocked while another call held the parent's lock. That call may itself be waiting for the renaming mount.
 
-**Not tried.** Following the move in the background, which needs a lease on every directory that the kernel holds.
+**Attempt to follow the move ([patch](../patches/K23.patch)).** A prototype walked to a moved directory in the revocation of its record. `getcwd` was then right in 5 of 5 renames just after the `chdir`, and in 0 of 5 that came 2 s
+later, when the mount no longer follows the directory. A lease on every directory that the kernel holds was not built, since the walk itself is unreliable: see [NM7](NM7-directory-lock-after-move.md). It was undone.
 
 **Test.** `tests/regressions/names/test_stale_kernel_state.py` has expected failures for `getcwd` and the reopening.

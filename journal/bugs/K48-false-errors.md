@@ -17,8 +17,10 @@ all of 60,800 sampled files with a loss, and for none of 60,800 intact files bet
 **Still open, with no further attempt.** `EAGAIN` remains once a user's copies fill a share of `dirty_limit`, as
 unbounded copies could get the mount killed. It also remains for asynchronous writes, which would fill the kernel's
 queue (K40, N21), and so for untraceable callers, whose calls may be asynchronous. By calculation, the filter reports one in 1,700 intact files
-after 8 million losses. It is not in the log, so a restart after 524,288 records makes whole ranges fail again, and
-a reported loss can return after a later join.
+after 8 million losses. A reported loss can return after a later join.
+
+**Second fix.** The filter was not in the log, so a restart after 524,288 records made whole ranges fail again. A compaction now writes the filter's words, and a mark before each range that it covers. Both records have no last
+inode, so an older program ignores them and keeps the whole range (reasoned). That adds up to 48 MiB to the file. `SuccessorsReportNoIntactFileInAJoinedRange` tests it with a small capacity; no cluster was run with that many losses.
 
 **Test.** `tests/regressions/data/test_many_waiting_calls.py`, with an expected failure for the limit on copies;
 `UnreportedLossesTest`; `LossLogTest`. None shows the remaining false reports.

@@ -12,7 +12,9 @@ bits, which are all that `FIONREAD` reports.
 got one of the mount's last replies returned 2^62 + 1 in 3 of 3 runs at 1fbb2f0. If a `SEEK_END` was answered in the last 400 ms, the
 watchdog now drops the pages at once, and raises the sizes only after another 400 ms, while the dead mount's leases still hold.
 
-**What remains.** A caller that gets no CPU for those 400 ms, and `FIONREAD` on a dead mount. Rejected by reasoning: no size makes
+The watchdog's size keeps the low 32 bits of the last size in a reply.
+
+**What remains.** A caller that gets no CPU for those 400 ms, and `FIONREAD` on a dead mount after a write that no such reply has followed (reasoned). Rejected by reasoning: no size makes
 `lseek` fail, and the watchdog has no path by which it could take the inode's lock.
 
-**Test.** `tests/regressions/mappings/test_hidden_size.py`, with an expected failure for `FIONREAD`.
+**Test.** `tests/regressions/mappings/test_hidden_size.py`.

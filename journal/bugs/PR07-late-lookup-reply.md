@@ -11,7 +11,10 @@
 deadline for which other mounts wait. Reasoned, and covered only by a unit test: that gap explains one failure of
 `test_renaming_mount_lacks_old_name_once_another_has_new_name` under load.
 
-**What remains.** Callers outside the PID namespace have no thread ID, so only their last 256 grants are tracked, for 1.2 s. Reasoned, not
+**Second fix.** Callers outside the PID namespace have no thread ID, and only their last 256 grants were tracked. The mount now tracks 4,096, and gives a further reply no timeout instead of forgetting an earlier one.
+Such callers so get at most about 3,000 cached replies a second; the effect on their speed was not measured. `PendingGrantsTest` covers it. The expected failure passed in its one run, but depends on the time limit below.
+
+**What remains.** Those grants are tracked for 1.2 s. A longer time was not tried: it would lower that rate in proportion, and only move the limit. Reasoned, not
 reproduced: a walk stops waiting after 10 s, a grant is dropped after 60 s, and a paused mount cannot invalidate late attributes. A reply
 that is still unapplied when a lookup moves its directory's dentry gives the new name a timeout that is not tracked.
 

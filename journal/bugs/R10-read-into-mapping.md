@@ -33,7 +33,17 @@ was not built. The kernel refuses long-term pins of these mappings: registering 
 **Why no mount can prevent or report it.** In Linux 6.12, `invalidate_complete_folio2` keeps only a dirty page, and `fuse_launder_folio`
 sends no request for a clean one. In a trial, another file system's read pinned a page, `msync` cleaned it, and `mmap` returned while
 the mount was stopped with `SIGSTOP`. The bytes were lost in 3 of 3 runs, and saved in 3 of 3 without that `mmap`.
-FUSE passthrough would avoid this drop. It needs a local copy of each mapped file, and was not attempted.
+
+**Attempt with FUSE passthrough.** A minimal FUSE server on Linux 7.3 opened its file in three ways. Another file system's read pinned a page, `msync` cleaned it, and then came an `mmap` or an invalidation. Three runs agreed.
+
+| Backing file | Requests for a fault | For `msync` | The server gets a synced store | It gets the read's bytes after `mmap` | After an invalidation |
+|---|---|---|---|---|---|
+| None, as now | READ | WRITE, FSYNC | Yes | No | No |
+| A local copy | None | None | No | No; only the copy does | No; only the copy does |
+| A cached handle of a second FUSE connection | READ | WRITE, FSYNC | Yes | Yes | No |
+
+With a local copy, `msync` succeeds without any request, so it would confirm bytes that only this host has. Each open would also have to download the whole file. The second connection cures only the
+`mmap`: a change of the page or a lapsed lease still loses the bytes. It needs root, and a second kernel inode and open for every file, since the OPEN reply decides. Neither was built into the mount.
 
 **Attempt for untraceable callers.** A prototype gave `EINTR` to their READ if any page was written during it. Beside a loop of `mmap`,
 it still lost 1 of 73,728 pages, against 4 of 71,680. By reasoning, that drop came between the pin and the request, or just before the

@@ -6,7 +6,7 @@
 
 **Fix.** It delays only the files that have had such a call.
 
-**What remains.** That file itself, if the unmount follows within 400 ms. Raising its size at once would give the caller of `SEEK_END` 2^62 + 1 (PR3).
+**What remains.** That file itself, if the unmount follows within 400 ms. Raising its size at once would give the caller of `SEEK_END` a size of 2^62 (PR3). An unmount that precedes the raise is [NW6](NW6-old-size-after-forced-unmount.md), which has no fix.
 
 **Test.** `tests/regressions/mount/test_dead_mount_size.py`.
 

@@ -24,6 +24,10 @@ Making the stores conditional after a lapse lost other bytes ([WC1](WC01-disjoin
 
 **Rejected by reasoning.** YC1's condition on the whole file: two programs that store to separate ranges on two mounts and exit would lose bytes without any fault.
 
+**A longer record.** A later `write` of a byte's old value was missed after about 4,000 further commits, since the shard stopped its traversal there. The query of a merge may now pass the whole ring of 262,144 changes;
+`write_before_many_commits` tests that. Such a query can take 128 times as long as before (not measured). Beyond the ring, only values are compared. Reporting all of those stores as lost was rejected by
+reasoning: programs that store to separate ranges of a busy file would then fail after any long partition. [The merge](../store-merge.md) shows why a *store* of the old value has no fix.
+
 **Test.** `tests/regressions/mount/test_closed_mapping.py`, with expected failures for a lapse and for another mount's change.
 
 **Cost.** For such a file, `msync` of 2,048 separate pages took 1.3 s instead of 0.08; 256 MiB of consecutive
