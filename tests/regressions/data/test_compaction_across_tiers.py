@@ -3,6 +3,8 @@
 import os
 import time
 
+import pytest
+
 from support import (KIB, capture_error, check_precondition, create_directory, make_content,
                      make_depot_option, wait_until)
 
@@ -10,6 +12,7 @@ DEFAULT_LEASE_SECONDS = 120
 CAPACITY_NAMES = [f"capacity-{index}" for index in range(3)]
 
 
+@pytest.mark.hard_timeout(600)  # It takes a minute on idle CPUs, and three on busy ones.
 def test_compaction_stays_in_tier(cluster):
     """A tier that only mounts have filled has its reserve, so compaction uses no other tier."""
     cluster.create("--no-throttle", "--meta-nodes=1", "--meta-shards=120",

@@ -30,6 +30,7 @@ def overwrite_repeatedly(path, stop_event):
 
 
 @pytest.mark.parametrize("overwritten_name", ["checkpoint"])
+@pytest.mark.hard_timeout(600)  # It takes a minute on idle CPUs, and three on busy ones.
 def test_read_succeeds_while_file_is_overwritten(cluster, overwritten_name):
     """A busy mount can read a file that another mount overwrites about every 2 s."""
     cluster.create("--no-throttle", make_depot_option(len(DEPOT_NAMES)), mount_count=2,

@@ -47,6 +47,7 @@ def list_repeatedly(directory):
 
 
 @pytest.mark.parametrize("commit_count, lister_count", [(60, 0), (10, 1)])
+@pytest.mark.hard_timeout(600)  # It takes a minute on idle CPUs, and three on busy ones.
 def test_git_rebase_finds_no_local_changes(cluster, tmp_path, commit_count, lister_count):
     """`git rebase` succeeds in a work tree that no other process changes."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=1 + lister_count)

@@ -3,6 +3,8 @@
 import os
 import shutil
 
+import pytest
+
 from support import (KIB, check_precondition, create_directory, format_result, make_content,
                      make_depot_option, run_command, run_workers, wait_until)
 
@@ -64,6 +66,7 @@ def create_idle_store(cluster):
     return idle_directory, busy_directory
 
 
+@pytest.mark.hard_timeout(600)  # It takes a minute on idle CPUs, and three on busy ones.
 def test_corruption_stays_on_one_node(cluster):
     """Replacing the only disk that had a flipped bit leaves every file readable."""
     idle_directory, busy_directory = create_idle_store(cluster)
