@@ -159,7 +159,7 @@ class Cluster:
         cleanup.kill_daemons(self.directory)
         cleanup.detach_mounts(self.directory)
         try:
-            wait_until(lambda: not cleanup.kill_daemons(self.directory), 20,
+            wait_until(lambda: not cleanup.kill_daemons(self.directory), 90,
                        f"the killed processes of {self.directory} have exited", interval=0.2)
         finally:
             cleanup.detach_loop_devices(self.directory)

@@ -39,6 +39,41 @@ A run of both cluster suites at load averages of 270 to 450 then failed seven te
 | `test_old_cluster_map_loses_no_replica_shard_or_depot` | A bug of the first fix of CN1 |
 | The control of `test_waiting_rename_delays_no_read` | CN7, which was not fixed yet, also affects a rename within a shard |
 
+## Two rare failures after a whole passing run
+
+The gate then failed twice in about 2,100 tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_sendfile_beside_truncations_from_two_mounts` | R18 also showed as `EIO`, and an expected failure accepts only an assertion | The test collects errors and zeros, and asserts on both |
+| `test_copies_yield_their_space_to_promotion[copies]` | A bug: [GS1](bugs/GS1-prefetch-overfills-one-depot.md) | The placement of copies |
+
+All expected failures were then read for the same two mistakes.
+
+| Mistake | Tests |
+|---|---|
+| The bug can also raise an `OSError` | CR1 (`pread`), K13 (a second `fstat`), K50 (`write`), K23 and N9 (`getcwd`). They catch it now |
+| The mark was strict, but a delay can make the test pass | K12, K14, K18 with K21, K20, M8, PM4, NM7, NL2, NB4, NB10, J33, NT17. The gate no longer notices if one of these is fixed |
+
+Further runs had 9 to 24 tests on 6 cores, or 24 on 21, where the gate has 24 on 32.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_pending_changes_fail_instead_of_being_repeated` | A change of policy is a query and then a command. Only 3 to 9 of its 16 threads were in the command when the partition began, and once none | Log syncs are blocked for 0.3 s first. In 8 runs, all 48 calls were pending |
+| `test_open_file_follows_a_truncation_after_a_rename_above_the_mount`, in its teardown | The cluster had the default archiver. About 4 s after its start, that found its files gone, and created its `data_dir` again at the old path. So `mv moved cluster` moved into that directory | The cluster has no archiver. An archiver still creates a `data_dir` that has disappeared |
+| Six tests with a fixed amount of work, which take 60 to 113 s on idle cores | They reached the timeout of 200 s that ends a hung test | It is 600 s for them, and for three that took over 140 s |
+
+These were found by reading, and have not failed:
+
+- Four tests pinned busy loops or their callers to the last CPU, or a real-time loop to a random one. Two at once could starve a caller for longer than the open bugs PR3 and PR7 allow. Each pytest worker now has its own CPU.
+- The set-ups of J1, J6 and J8 slept 50 to 400 ms for a step, and failed if it was late. They now wait for the step first.
+- Nineteen preconditions had timeouts of 5 to 15 s, and now have 30 s.
+
+A wrapper of `wait_until` logged each successful wait that took over half of its timeout. The only one that could have failed a test was the teardown's wait for killed processes, at 15 of 20 s. It has 90 s now.
+
+Two preconditions still depend on the test process being scheduled in time: `test_interrupted_restore_can_be_repeated` must signal a restore of 300 round trips, and
+`test_shard_appears_after_founder_removal` must pause a founder before its next step. Neither has failed.
+
 ## Tests that are weaker than they were
 
 An independent, model-run review judged these by reading. None has its strength back yet.
