@@ -12,7 +12,7 @@ of 150 to 550, with a fifth of those calls. All syncs were on. These runs checke
 
 ## Where the time went
 
-A temporary build logged each background command and claim. Busy, with the migrators' rate unlimited, for one job of 24,000 files. "After" has the first two changes below.
+A temporary build logged each background command and claim. Busy, with the migrators' rate unlimited, for one job of 24,000 files. "After" has the first two changes below, and in the last column also the holding of orders, which was not kept.
 
 | | Uneven, disk: before | After | Half of each segment, tmpfs: before | After |
 |---|--:|--:|--:|--:|
