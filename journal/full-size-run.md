@@ -75,3 +75,23 @@ Migration, before any of the speed changes, took 30 s to 6+3 (1,060 MB/s, or 18 
 
 The rig's own shared append follows its 100 reads, which spread the mounts over 15 s; its longest call took 4.5 s. That is an easier case than its name says,
 so the first two rows come from a separate script that starts all mounts at one time. The `O_WRONLY` round began late and unevenly, because the hosts were still receiving that script.
+
+# The third run, at 31ac2981
+
+**The question:** the second run led to changes of leases, heartbeats and revocation rounds. Do they hold at this size, and do they protect other files' calls?
+The set-up was the same, on new machines, for 48 core-hours. One metadata host lost 43% of its time to the hypervisor, and one client host 53%.
+
+| With 2,000 mounts | cd20a740 | 31ac2981 | Met |
+|---|---|---|---|
+| All append once to one file within 0.04 s: `O_WRONLY`; `O_RDWR` | 6.0 s; 4.0 s | 5.2 s; 5.0 s. No election, and no depot down | Yes |
+| Other files' calls meanwhile | Median 0.1 to 1.9 s for 4 to 10 s | Median of `stat` unchanged, and of appends up to 0.4 s. The p99 is 0.7 to 3.2 s for 4 s, about eight times the usual | **No** |
+| All read the same 100 files | Median 21 to 24 s | 14 to 15 s, without an error | Yes |
+| Median `stat`, with two lookups | 10 to 16 ms | 8 to 12 ms. The round trip was not measured again | **No** |
+| `exnode status` | 0.3 to 0.4 s | 0.4 to 0.5 s, and 2.8 s during the shared append. Two of four calls warned of impaired depots, each on one host | **Partly** |
+| Changes of leader under the jobs' load, without a fault | 4 handovers | None. There were two while the mounts started and the data was written | Yes |
+| Longest call through 7 s without metadata nodes | 19 s | 12.4 s | |
+| Longest call through the loss of a storage host and a metadata node; of 500 mounts | 2.3 s; 1.2 s | 2.9 s; 1.3 s | |
+| Mirror to 6+3 beside the jobs | 30.3 s | 27.4 s: 1,170 MB/s, or 20 for each host. The target is 50 | **No** |
+| 6+3 to 10+4 through the loss of those two hosts | 65 s, with the loss of all metadata nodes | 33.8 s, which ended before that loss | |
+
+None of 235,853 calls failed or was stale. The audit found every confirmed append and checkpoint, 2,000 distinct records in both shared files, and all 32 GB intact.
