@@ -16,7 +16,10 @@ constexpr double kMaxSampleCount = 200;
 constexpr double kMinWindowSampleCount = 5;
 /// The part of a job's operation that passes in the kernel and the mount.
 constexpr Duration kUnmeasuredLatency = 200us;
-constexpr double kMaxReferenceRate = 1.5 * PaceController::kProbeRate;
+/// Below this share of the limit, or of the initial one, migration counts as idle: jobs' own writes
+/// keep migrators at several MB/s.
+constexpr double kMaxReferenceShare = 0.2;
+constexpr double kMinLoadedRate = 1.5 * PaceController::kProbeRate;
 /// Shorter gaps in the migration do not end a loaded window.
 constexpr int kMinUnusedIntervalCount = 3;
 /// After kColdWindowCount without migration, its start is ignored: handshakes and first buffers
@@ -114,7 +117,9 @@ void PaceController::finish_interval(const Conditions& conditions) {
   if (has_foreground()) ++idle_interval_count_;
 
   if (!is_probing_) {
-    unused_interval_count_ = conditions.used_rate < kMaxReferenceRate
+    const double loaded_rate =
+        std::max(kMinLoadedRate, kMaxReferenceShare * std::min(limit_, kInitialLimit));
+    unused_interval_count_ = conditions.used_rate < loaded_rate
                                  ? std::min(unused_interval_count_, kMinUnusedIntervalCount) + 1
                                  : 0;
     const bool is_loaded = unused_interval_count_ < kMinUnusedIntervalCount;
@@ -205,18 +210,18 @@ bool PaceController::decrease_limit(double used_rate) {
     slowdown = *estimate;
     max_z_score = estimate->get_z_score(0);
   }
-  if (cause == nullptr) return false;
+  if (cause == nullptr || (decrease_ && limit_ < kMinLimit)) return false;
   const double factor =
       std::expm1(get_threshold(*cause)) / std::expm1(slowdown.slowdown - slowdown.standard_error);
   const bool is_overload = slowdown.get_z_score(std::log(kOverloadRatio)) > kExcessZScore;
   const double limit = std::max(
       std::min(limit_, used_rate) * std::clamp(factor, kMinDecreaseFactor, kMaxDecreaseFactor),
-      is_overload ? kMinOverloadLimit : kMinLimit);
-  if (limit >= limit_) return false;
+      is_overload && window_count_ >= cause->tolerance_end ? kMinOverloadLimit : kMinLimit);
+  if (limit > std::sqrt(kMaxDecreaseFactor) * limit_) return false;  // Too small to measure.
   // A slowdown that is clearly beyond the tolerance keeps the decrease even without an effect,
-  // because a delay can stay above the p99 while it becomes rarer.
+  // because a delay can stay above the p99 while it becomes rarer. Below kMinLimit, it does not.
   decrease_.reset();
-  if (slowdown.get_z_score(get_tolerated_threshold(*cause)) < 1) {
+  if (limit < kMinLimit || slowdown.get_z_score(get_tolerated_threshold(*cause)) < 1) {
     decrease_ = {cause, used_rate, limit_};
   }
   // In an overload, the next window can then confirm another decrease without a probe.

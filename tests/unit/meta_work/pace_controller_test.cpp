@@ -73,7 +73,7 @@ TEST(PaceControllerTest, EndsAnOverloadWithinSeconds) {
     simulation.knee_rate = 5e6;
     simulation.run_for(8s);
   });
-  EXPECT_LT(summary.mean_rate, 0.2 * kMaxRate);
+  EXPECT_LT(summary.mean_rate, 0.25 * kMaxRate);
 }
 
 TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
@@ -103,6 +103,12 @@ TEST(PaceControllerTest, GoesBelowItsMinimumLimitOnlyInAnOverload) {
   };
   EXPECT_GT(get_mean_rate(10e6), 0.85 * PaceController::kMinLimit);
   EXPECT_LT(get_mean_rate(0.3e6), 0.6 * PaceController::kMinLimit);
+}
+
+TEST(PaceControllerTest, ReturnsToItsMinimumLimitIfALowerOneDoesNotHelp) {
+  const auto summary = simulate_migrations(
+      {.knee_rate = 1e5, .harmless_rate = 5e6, .max_slowdown = 4}, 100s, wait_for_convergence);
+  EXPECT_GT(summary.mean_rate, 0.8 * PaceController::kMinLimit);
 }
 
 TEST(PaceControllerTest, RecoversFromADelayAtTheStartOfAMigration) {

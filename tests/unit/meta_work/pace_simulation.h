@@ -73,7 +73,8 @@ struct PaceSimulation {
   }
 
   Duration add_delay(Duration latency, double rate) {
-    const double factor = 1 + std::min(0.25 * rate / knee_rate, max_slowdown);
+    const double factor =
+        1 + std::min(0.25 * std::max(0.0, rate - harmless_rate) / knee_rate, max_slowdown);
     const bool is_delayed =
         std::bernoulli_distribution(std::min(1.0, rate / delaying_rate / 100))(random);
     return duration_cast<Duration>(latency * factor) + (is_delayed ? 5ms : 0ms);
@@ -102,6 +103,7 @@ struct PaceSimulation {
   Duration median_latency = 2ms;
   double max_rate = 0;          ///< What the hardware allows; 0 without a job.
   double knee_rate = 1e15;      ///< Slows every request by 25%.
+  double harmless_rate = 0;     ///< Does not count towards `knee_rate`.
   double max_slowdown = 100;    ///< Bounds that slowdown.
   double delaying_rate = 1e15;  ///< Delays 1% of the requests by 5 ms.
 
