@@ -77,3 +77,7 @@ accepts any limit. It had two unstated preconditions instead: a limit needs 20 r
 On a file system that stalled for 0.25 s at a time, its job of synced writes stayed below that rate, and the test timed out after 120 s.
 It timed out in the same way on a file system that was 94% full. Its
 cluster is now in memory and has a fixed capacity; the job and the assertions are unchanged.
+
+## Replaced
+
+The baseline drifted by more than migration added, and [neighbouring windows](paired-pace-windows.md) have replaced it.
