@@ -85,7 +85,9 @@ An independent, model-run review judged these by reading. None has its strength 
 | The tests marked `in_memory` | Effects of a real disk's latency |
 | The watermark tests | A full backlog with real processes; a unit test covers it |
 | The operation limit in `test_load.py` | A limit on changes across mounts or a failover |
-| The simulation of old disks | It excuses any stall once a node lacks its replica, although only a crash during SP2's replacement justifies that |
+| `pace_controller_test.cpp` | The former controller's bounds. A burst may now take 8 s to bring the rate to 25%, not 1 s to 10%, and recovery 45 s, not 5. A rare delay has only a bound on the rate, not on 1.25x. Results are means of eight seeds. Three bounds were loosened in the commits that changed the controller |
+| `locality_test.cpp` | The cap of 16 MiB on mixed orders |
+| The strict test of `sendfile` beside truncations | Any run of the gate: it is in `make scale-test`, as a busy machine can still cause R18's `EIO` |
 | The history check | Stale kernel reads on the old handles of a mount after `umount --force` (NW6) |
 | `file_locks_test.cpp` | Deadlock detection with waits whose age restarts; a cluster test covers it |
 | `test_cross_shard_rename.py` | It may start the intact node before two nodes have had to decide |

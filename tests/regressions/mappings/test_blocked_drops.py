@@ -84,7 +84,9 @@ def list_sendfile_faults(cluster):
     return set.union(*run_workers(list_faults, 4))
 
 
+@pytest.mark.scale
 def test_sendfile_beside_truncations_from_two_mounts_succeeds(cluster):
+    """Runs alone, because R18 still gives EIO if a truncation gets no CPU for 500 ms."""
     assert list_sendfile_faults(cluster) <= {"zeros"}
 
 

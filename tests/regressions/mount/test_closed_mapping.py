@@ -113,6 +113,7 @@ def write_before_many_commits(path, offset, content):
         os.pwrite(descriptor, b"x", 100)
 
 
+@pytest.mark.hard_timeout(600)
 @pytest.mark.parametrize("write_content", [
     write_at, write_before_many_commits, pytest.param(store_at, marks=pytest.mark.xfail(
         reason="YM5: the kernel does not report a store that leaves a byte unchanged",

@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from small_cluster import (copy_data_directories, get_pids, restore_data_directories,
-                           resume_processes, suspend_processes, try_start_processes, wait_for_exit)
+from small_cluster import (copy_data_directories, get_pids, has_stored_bytes,
+                           restore_data_directories, resume_processes, suspend_processes,
+                           try_start_processes, wait_for_exit)
 from support import (KIB, LEASE_SECONDS, check_precondition, find_read_error,
                      make_content, make_depot_option, run_command, wait_until, write_synced_file)
 
@@ -18,9 +19,7 @@ DEPOT_NAMES = [f"ssd-{index}" for index in range(4)]
 
 def count_uploaded_copies(cluster):
     """Counts the depots that store the end of CONTENT."""
-    return sum(any(path.is_file() and CONTENT[-64:] in path.read_bytes()
-                   for path in cluster.get_data_directory(name).rglob("*"))
-               for name in DEPOT_NAMES)
+    return sum(has_stored_bytes(cluster, name, CONTENT[-64:]) for name in DEPOT_NAMES)
 
 
 def write_after_event(path, open_event, start_event):

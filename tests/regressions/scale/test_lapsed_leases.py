@@ -11,7 +11,7 @@ FILE_COUNT = 100
 
 
 def test_renewal_after_a_lapse_brings_only_the_changes(cluster):
-    create_cluster(cluster, 2, "--meta-shards=1")
+    create_cluster(cluster, 2, "--meta-shards=1", "--meta-nodes=1")  # Elections end leases.
     writer, reader = cluster.mounts
     meta_processes = list_role_processes(cluster, "meta")
     names = [str(index) for index in range(FILE_COUNT)]

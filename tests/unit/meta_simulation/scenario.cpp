@@ -242,10 +242,10 @@ class Scenario final : public raft::SimulatedStores {
   void wait_for_recovery() {
     environment_.is_settling = true;
     simulator_.conditions = {};
+    const TimePoint deadline = simulator_.get_time() + kRecoveryTimeout;
     // A session's timeout advances only while its shard has a leader, so faults can postpone it.
     const auto has_evicted = [this] { return oracle_.event_counts.contains("evict_session"); };
     if (is_long_) simulator_.run_until(has_evicted, kLongFaultPeriod);
-    const TimePoint deadline = simulator_.get_time() + kRecoveryTimeout;
     while (const auto work = find_unfinished_work()) {
       oracle_.expect(simulator_.get_time() < deadline, "liveness: {}", *work);
       if (oracle_.violation) return;
