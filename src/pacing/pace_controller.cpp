@@ -16,10 +16,11 @@ constexpr double kMaxSampleCount = 200;
 constexpr double kMinWindowSampleCount = 5;
 /// The part of a job's operation that passes in the kernel and the mount.
 constexpr Duration kUnmeasuredLatency = 200us;
-/// Below this share of the limit, or of the initial one, migration counts as idle: jobs' own writes
-/// keep migrators at several MB/s.
+/// Below this share of the limit, within the next two bounds, migration counts as idle: jobs' own
+/// writes keep migrators at several MB/s.
 constexpr double kMaxReferenceShare = 0.2;
 constexpr double kMinLoadedRate = 1.5 * PaceController::kProbeRate;
+constexpr double kMaxLoadedRate = 16e6;
 /// Shorter gaps in the migration do not end a loaded window.
 constexpr int kMinUnusedIntervalCount = 3;
 /// After kColdWindowCount without migration, its start is ignored: handshakes and first buffers
@@ -118,7 +119,7 @@ void PaceController::finish_interval(const Conditions& conditions) {
 
   if (!is_probing_) {
     const double loaded_rate =
-        std::max(kMinLoadedRate, kMaxReferenceShare * std::min(limit_, kInitialLimit));
+        std::clamp(kMaxReferenceShare * limit_, kMinLoadedRate, kMaxLoadedRate);
     unused_interval_count_ = conditions.used_rate < loaded_rate
                                  ? std::min(unused_interval_count_, kMinUnusedIntervalCount) + 1
                                  : 0;

@@ -17,9 +17,9 @@ class PaceController {
  public:
   static constexpr Duration kInterval = 200ms;
   static constexpr double kProbeRate = 4e6;  ///< Like all rates here, in bytes a second.
+  /// Also the first limit, because pairs take 10 to 30 s to confirm harm where latency is noisy.
   static constexpr double kMinLimit = 20e6;
   static constexpr double kMinOverloadLimit = 8e6;
-  static constexpr double kInitialLimit = 80e6;
 
   struct Conditions {
     double used_rate = 0;  ///< Of a typical busy migrator.
@@ -37,7 +37,7 @@ class PaceController {
   std::optional<double> get_rate() const;
 
  private:
-  static constexpr double kInitialIncrease = 0.25;  ///< Of the limit, in one window.
+  static constexpr double kInitialIncrease = 0.15;  ///< Of the limit, in one window.
 
   struct Percentile {
     LatencySignal signal;
@@ -86,7 +86,7 @@ class PaceController {
   int64_t cold_start_window_ = 0;  // From this one on, a migration starts cold.
   double used_rate_sum_ = 0;       // Of the open window.
 
-  double limit_ = kInitialLimit;
+  double limit_ = kMinLimit;
   std::optional<Decrease> decrease_;
   double increase_ = kInitialIncrease;
 

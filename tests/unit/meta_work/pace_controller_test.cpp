@@ -32,6 +32,20 @@ PaceSimulation::Summary simulate_migrations(
 
 void wait_for_convergence(PaceSimulation& simulation) { simulation.run_for(15s); }
 
+/// Raises the limit as an earlier migration without harm or noise does, and starts the next one.
+void complete_harmless_migration(PaceSimulation& simulation) {
+  const double knee_rate = std::exchange(simulation.knee_rate, 1e15);
+  const double delaying_rate = std::exchange(simulation.delaying_rate, 1e15);
+  const bool has_noise = std::exchange(simulation.has_noise, false);
+  simulation.run_for(20s);
+  simulation.knee_rate = knee_rate;
+  simulation.delaying_rate = delaying_rate;
+  simulation.has_noise = has_noise;
+  simulation.max_rate = 0;
+  simulation.run_for(30s);
+  simulation.max_rate = kMaxRate;
+}
+
 TEST(PaceControllerTest, ConvergesBelowTheKneeWithAnyNumberOfMounts) {
   for (const auto& [request_count, interval_count] : {std::pair(16, 1), {40, 1}, {200, 5}}) {
     const auto summary = simulate_migrations({.requests_per_interval = request_count,
@@ -43,15 +57,23 @@ TEST(PaceControllerTest, ConvergesBelowTheKneeWithAnyNumberOfMounts) {
   }
 }
 
-TEST(PaceControllerTest, LeavesHarmlessMigrationNearlyAtFullSpeedFromItsStart) {
-  EXPECT_GT(simulate_migrations({}, 10s).mean_rate, 0.88 * kMaxRate);
-  EXPECT_GT(simulate_migrations({}, 120s).mean_rate, 0.93 * kMaxRate);
+TEST(PaceControllerTest, KeepsTheAllowedSlowdownFromTheStartOfAMigration) {
+  for (const Duration duration : {10s, 30s}) {
+    EXPECT_LT(simulate_migrations({.knee_rate = 25e6}, duration).p99_ratio, 1.25);
+  }
+}
+
+TEST(PaceControllerTest, LeavesHarmlessMigrationNearlyAtFullSpeed) {
+  EXPECT_GT(simulate_migrations({}, 10s, wait_for_convergence).mean_rate, 0.88 * kMaxRate);
+  EXPECT_GT(simulate_migrations({}, 120s, wait_for_convergence).mean_rate, 0.93 * kMaxRate);
 }
 
 TEST(PaceControllerTest, DoesNotTakeRecordedNoiseForHarm) {
   for (const int interval_count : {1, 5}) {
     const PaceSimulation model{.report_interval_count = interval_count, .has_noise = true};
-    EXPECT_GT(simulate_migrations(model, 120s).mean_rate, 0.8 * kMaxRate) << interval_count;
+    EXPECT_GT(simulate_migrations(model, 120s, complete_harmless_migration).mean_rate,
+              0.8 * kMaxRate)
+        << interval_count;
   }
 }
 
@@ -80,6 +102,7 @@ TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
   // At the migration's start, and during it.
   for (const Duration delay : {0s, 20s}) {
     const auto summary = simulate_migrations({}, 30s, [&](auto& simulation) {
+      complete_harmless_migration(simulation);
       simulation.run_for(delay);
       simulation.median_latency *= 5;
     });
@@ -89,6 +112,7 @@ TEST(PaceControllerTest, KeepsItsRateIfJobsSlowDownForAnotherReason) {
 
 TEST(PaceControllerTest, IgnoresAnOverloadAtTheStartOfAMigration) {
   const auto summary = simulate_migrations({.knee_rate = 2e6}, 15s, [](auto& simulation) {
+    complete_harmless_migration(simulation);
     simulation.run_for(3s);
     simulation.knee_rate = 1e15;
   });
@@ -113,6 +137,7 @@ TEST(PaceControllerTest, ReturnsToItsMinimumLimitIfALowerOneDoesNotHelp) {
 
 TEST(PaceControllerTest, RecoversFromADelayAtTheStartOfAMigration) {
   const auto summary = simulate_migrations({.delaying_rate = 15e6}, 30s, [](auto& simulation) {
+    complete_harmless_migration(simulation);
     simulation.run_for(6s);
     simulation.delaying_rate = 1e15;
   });
@@ -121,7 +146,8 @@ TEST(PaceControllerTest, RecoversFromADelayAtTheStartOfAMigration) {
 
 TEST(PaceControllerTest, KeepsItsRateIfALowerOneDoesNotHelp) {
   const PaceSimulation model{.knee_rate = 8e6, .max_slowdown = 0.3};
-  EXPECT_GT(simulate_migrations(model, 120s).mean_rate, 0.7 * kMaxRate);
+  EXPECT_GT(simulate_migrations(model, 120s, complete_harmless_migration).mean_rate,
+            0.7 * kMaxRate);
 }
 
 TEST(PaceControllerTest, ForgetsTheReferenceOfAnEarlierHeavyLoad) {

@@ -28,9 +28,12 @@ class FuseChannelTest : public testing::Test {
   }
 
   void receive_request(uint32_t opcode) {
-    fuse_in_header header{.opcode = opcode, .unique = 1};
-    ASSERT_EQ(write(write_end_.get(), &header, sizeof header), sizeof header);
-    ASSERT_EQ(read_request(read_end_.get(), &header, sizeof header, nullptr), sizeof header);
+    struct {
+      fuse_in_header header;
+      fuse_read_in body;  // Of a listing.
+    } request{.header = {.opcode = opcode, .unique = 1}, .body = {}};
+    ASSERT_EQ(write(write_end_.get(), &request, sizeof request), sizeof request);
+    ASSERT_EQ(read_request(read_end_.get(), &request, sizeof request, nullptr), sizeof request);
   }
 
   template <typename Body>
