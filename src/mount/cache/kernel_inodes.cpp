@@ -140,6 +140,19 @@ bool KernelInodes::may_have_checked(InodeId inode,
           std::ranges::any_of(former->second, predicate));
 }
 
+bool KernelInodes::may_hold_revoked_access(InodeId inode, mode_t mode_bits) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto former = stripe.former_permissions.find(inode);
+  const auto state = stripe.inodes.find(inode);
+  if (former == stripe.former_permissions.end() || state == stripe.inodes.end()) return false;
+  const KernelAttributes& last = state->second.attributes;
+  return former->second.size() == kMaxFormerPermissionCount ||
+         std::ranges::any_of(former->second, [&](const KernelAttributes& seen) {
+           return (seen.mode & ~last.mode & mode_bits) != 0 || seen.uid != last.uid;
+         });
+}
+
 void KernelInodes::wait_for_raises(Stripe& stripe, std::unique_lock<std::mutex>& lock,
                                    InodeId inode, uint64_t size) {
   stripe.changed.wait_for(lock, kMaxRaiseDelay, [&] {

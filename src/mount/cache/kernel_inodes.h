@@ -117,6 +117,9 @@ class KernelInodes {
   /// check of a request under the lock of `inode` can have read.
   bool may_have_checked(InodeId inode,
                         const std::function<bool(const KernelAttributes&)>& predicate);
+  /// Returns whether the kernel may have ignored the reply that removed one of the `mode_bits` of
+  /// `inode` or changed its owner, as it does if an invalidation overlaps the request.
+  bool may_hold_revoked_access(InodeId inode, mode_t mode_bits);
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.

@@ -9,7 +9,7 @@
 #include "mount/handlers/export_lookups.h"
 #include "mount/handlers/rename_targets.h"
 #include "mount/handlers/reply_timeouts.h"
-#include "mount/permissions/root_squash.h"
+#include "mount/permissions/permissions.h"
 
 namespace exnode::mount {
 namespace {
@@ -54,7 +54,7 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
       (directory == kRootInode && name == mount.self_client.get_index_name())) {
     return look_up_in_index(request, entry);
   }
-  TRY(check_squashed_access(request, directory, X_OK));
+  TRY(check_search(request, directory));
   mount.directory_moves.finish_move(request.caller.pid, {request.node, name},
                                     request.get_stop_token());
   if (mount.directory_moves.take_refusal(request.caller.pid, {request.node, name}))

@@ -122,9 +122,10 @@ Status check_create_open(Request& request, InodeId directory, const pb::Inode& r
 Status check_open(Request& request, InodeId inode, int flags) {
   MountState& mount = request.mount;
   if (request.is_squashed) return check_squashed_open(request, inode, flags);
-  if (request.caller.uid == 0 || !mount.former_modes.may_have_had_acl(inode) ||
-      request.is_internal())
-    return {};
+  if (request.caller.uid == 0 || request.is_internal()) return {};
+  const bool may_hold_revoked_access =
+      mount.kernel_inodes.may_hold_revoked_access(inode, ACCESSPERMS);
+  if (!may_hold_revoked_access && !mount.former_modes.may_have_had_acl(inode)) return {};
   PermissionCheck check(request);
   const auto found_record = check.get_record(inode);
   // A removed directory can be opened, and the open of a deleted file fails later.
@@ -133,9 +134,20 @@ Status check_open(Request& request, InodeId inode, int flags) {
   const auto has_other_mode = [&](const KernelAttributes& seen) {
     return seen.mode != record.mode();
   };
-  if (check.is_owner(record) || !mount.kernel_inodes.may_have_checked(inode, has_other_mode))
+  if (check.is_owner(record) ||
+      (!may_hold_revoked_access && !mount.kernel_inodes.may_have_checked(inode, has_other_mode)))
     return {};
   return check.check_access(inode, get_open_access(flags));
+}
+
+Status check_search(Request& request, InodeId directory) {
+  if (request.is_squashed) return check_squashed_access(request, directory, X_OK);
+  if (request.caller.uid == 0 || request.is_internal() ||
+      !request.mount.kernel_inodes.may_hold_revoked_access(directory, S_IXUSR | S_IXGRP | S_IXOTH))
+    return {};
+  Status status = PermissionCheck(request).check_access(directory, X_OK);
+  // A lookup in a removed directory finds nothing.
+  return !status && status.error().posix_errno == ESTALE ? Status() : status;
 }
 
 Result<AccessState> get_access_state(Request& request, InodeId inode) {

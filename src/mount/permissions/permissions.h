@@ -19,8 +19,12 @@ Result<pb::SetAttributesRequest> check_attribute_change(Request& request, Permis
 Status check_create_open(Request& request, InodeId directory, const pb::Inode& record, int flags);
 
 /// Repeats the kernel's check of an OPEN or OPENDIR with `flags`: for squashed root, and if that
-/// check may have combined one version's mode with another's ACL.
+/// check may have used an old mode or owner, or combined one version's mode with another's ACL.
 Status check_open(Request& request, InodeId inode, int flags);
+
+/// Repeats the kernel's check of a LOOKUP in `directory`: for squashed root, and if that check may
+/// have used an old mode or owner.
+Status check_search(Request& request, InodeId directory);
 
 struct AccessState {
   pb::Inode record;

@@ -39,6 +39,40 @@ def test_paused_mount_denies_access_after_chmod(cluster):
     assert collect_results() == ["EACCES"]
 
 
+@pytest.mark.parametrize("changed_name, is_search", [
+    ("directory", True), ("directory", False), ("directory/file", False)])
+@pytest.mark.parametrize("change", ["chmod", "chown"])
+def test_change_during_pause_denies_waiting_open(cluster, change, changed_name, is_search):
+    """NP1: the revocation arrives with the resumed mount's renewal, beside the waiting GETATTR."""
+    root, other_root = start_cluster(cluster)
+    (create_directory(other_root / "directory") / "file").write_text("content")
+    if change == "chown":
+        os.chown(other_root / changed_name, USER_ID, USER_ID)
+        (other_root / changed_name).chmod(0o700)
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
+    barrier = multiprocessing.Barrier(2, timeout=60)
+    descriptor = os.open(root / changed_name, os.O_PATH)
+
+    def open_file(_):
+        switch_user(USER_ID)
+        barrier.wait()
+        if is_search:
+            return capture_error(lambda: os.open("file", os.O_RDONLY, dir_fd=descriptor))
+        return capture_error(os.open, f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+
+    collect_results = start_workers(open_file, 1)
+    time.sleep(0.7)
+    os.kill(mount_pid, signal.SIGSTOP)
+    if change == "chown":
+        os.chown(other_root / changed_name, 0, 0)
+    else:
+        (other_root / changed_name).chmod(0o700)
+    barrier.wait()
+    time.sleep(0.3)
+    os.kill(mount_pid, signal.SIGCONT)
+    assert collect_results() == ["EACCES"]
+
+
 def test_user_whom_both_acls_deny_cannot_read(cluster):
     root = start_cluster(cluster)[0]
     for index in range(20):
