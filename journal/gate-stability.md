@@ -94,3 +94,12 @@ An independent, model-run review judged these by reading. None has its strength 
 
 `test_mostly_dead_packs_are_compacted` has a case with running migrators again. That case allows 28% of the bytes to stay in place of 25%, since a copy that is
 made during the deletion may stay half dead.
+
+## The whole run at 6fedf96f
+
+It took 29 minutes with 24 regression workers, and failed twice.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `FuseChannelTest` under ASan | The test sent a listing's header without its body, whose flags the mount now reads | It sends the body |
+| `test_paused_mount_denies_access_after_chmod` | A bug of the product, [NP1](bugs/NP01-old-mode-beside-a-late-revocation.md) | The mount repeats the check |
