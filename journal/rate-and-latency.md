@@ -49,7 +49,7 @@ against 22, at 8 MB/s as at 24. A lower rate for all hosts cannot help that. Onl
 
 ## What the uninterrupted runs showed
 
-Each is one run on those 24 hosts, beside 600 calls a second.
+Each is one run on those 24 hosts, beside 600 calls a second. Only the first completed its final verification.
 
 | Program | MB/s a host | What held it |
 |---|--:|---|
