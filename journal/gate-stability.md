@@ -103,3 +103,17 @@ It took 29 minutes with 24 regression workers, and failed twice.
 |---|---|---|
 | `FuseChannelTest` under ASan | The test sent a listing's header without its body, whose flags the mount now reads | It sends the body |
 | `test_paused_mount_denies_access_after_chmod` | A bug of the product, [NP1](bugs/NP01-old-mode-beside-a-late-revocation.md) | The mount repeats the check |
+
+## A pause directly after a call
+
+`test_paused_mount_gives_no_false_end_of_file[True]` failed once in the gate. A reply wakes its caller, which can preempt the replying thread. The test's SIGSTOP
+then found that thread still inside the READ handler, so the watchdog left the size alone, as K18 says. The watchdog cannot tell whether such a thread has replied.
+
+| Steps before SIGSTOP, with 12 clusters on 2 cores | Sizes that were not hidden, of 150 |
+|---|--:|
+| A local write, `open`, `sendfile` | 18 |
+| A remote write, `open`, `sendfile` | 17 |
+| A remote write, `open` | 0 |
+| A remote write, `open`, `sendfile`, and a wait until all threads of the mount sleep | 0 |
+
+The test now has the last set-up. Its assertions are the same.

@@ -50,20 +50,27 @@ def wait_for_exit(pid, timeout):
         os.close(descriptor)
 
 
+def list_thread_states(*pids):
+    states = set()
+    for pid in pids:
+        for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+            with contextlib.suppress(OSError):
+                states.add(path.read_text().rpartition(")")[2].split()[0])
+    return states
+
+
+def wait_until_idle(pid):
+    """A call can return before the mount's thread that replied to it has left its handler."""
+    check_precondition(wait_until(lambda: list_thread_states(pid) == {"S"}, 30, 0.001),
+                       f"pid={pid} had a running thread for 30 s")
+
+
 def suspend_processes(*pids):
     """Sends SIGSTOP, and waits until every thread of `pids` has stopped."""
-    def list_states():
-        states = set()
-        for pid in pids:
-            for path in Path(f"/proc/{pid}/task").glob("*/stat"):
-                with contextlib.suppress(OSError):
-                    states.add(path.read_text().rpartition(")")[2].split()[0])
-        return states
-
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
-    check_precondition(wait_until(lambda: list_states() == {"T"}, 10, 0.001),
-                       f"pids={pids} did not stop within 10 s")
+    check_precondition(wait_until(lambda: list_thread_states(*pids) == {"T"}, 30, 0.001),
+                       f"pids={pids} did not stop within 30 s")
 
 
 def resume_processes(*pids):

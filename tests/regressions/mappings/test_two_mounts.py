@@ -12,7 +12,7 @@ import time
 
 import pytest
 
-from small_cluster import suspend_processes
+from small_cluster import suspend_processes, wait_until_idle
 from support import (KIB, call_with_timeout, capture_error, check_precondition, libc,
                      make_depot_option, run_command, run_workers, start_workers, wait_until)
 
@@ -21,11 +21,11 @@ IOCB_CMD_PWRITE = 1
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 
 
-def create_shared_file(cluster, content):
+def create_shared_file(cluster, content, writer_index=0):
     """Starts a cluster with two mounts, and returns one file's path on each."""
     cluster.create(make_depot_option(ssd=4), mount_count=2)
     paths = [mount / "file" for mount in cluster.mounts]
-    paths[0].write_bytes(content)
+    paths[writer_index].write_bytes(content)
     return paths
 
 
@@ -113,11 +113,13 @@ def read_kernel_size(descriptor):
 
 @pytest.mark.parametrize("has_pages", [False, True])
 def test_paused_mount_gives_no_false_end_of_file(cluster, has_pages):
-    paths = create_shared_file(cluster, b"A" * 100)
+    """A file with a writable handle or a READ in progress would keep its size (K18)."""
+    paths = create_shared_file(cluster, b"A" * 100, writer_index=1)
     pid = cluster.get_processes()["mount0"]["pid"]
     source, copy = os.open(paths[0], os.O_RDONLY), os.memfd_create("copy")
     if has_pages:
         os.sendfile(os.memfd_create("earlier copy"), source, 0, 100)
+    wait_until_idle(pid)
     suspend_processes(pid)
     try:
         os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"B" * 100)
@@ -132,9 +134,10 @@ def test_paused_mount_gives_no_false_end_of_file(cluster, has_pages):
 
 @pytest.mark.parametrize("is_closed", [False, True])
 def test_append_after_pause_has_the_offset_of_the_end(cluster, is_closed):
-    paths = create_shared_file(cluster, b"A" * 100)
+    paths = create_shared_file(cluster, b"A" * 100, writer_index=1)
     pid = cluster.get_processes()["mount0"]["pid"]
     reader = os.open(paths[0], os.O_RDONLY)
+    wait_until_idle(pid)
     suspend_processes(pid)
     is_hidden = wait_until(lambda: read_kernel_size(reader) > 100, 30)
     os.kill(pid, signal.SIGCONT)
