@@ -19,6 +19,7 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.kernel import HAS_SHARED_MAPPINGS, READ_MAPPING_FLAGS
+from harness.faults import suspend_processes
 from support import (MIB, generate_bytes, needs_write_back, repeat_calls, start_python,
                      uses_shared_mappings)
 from system_calls import request_lock, write_asynchronously
@@ -506,8 +507,7 @@ def test_name_seen_on_one_mount_is_not_absent_on_another(start_cluster):
 
 def test_stuck_operation_can_be_killed(cluster):
     meta_pids = [process["pid"] for process in cluster.list_processes(role="meta")]
-    for pid in meta_pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(meta_pids)
     try:
         process = start_python("import os, sys; print(); os.mkdir(sys.argv[1])",
                                cluster.mounts[0] / "sub")
@@ -620,8 +620,7 @@ def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
     paths[0].write_bytes(bytes(MIB))
     target = cluster.list_processes(role="mount")[1]
     depot_pids = [process["pid"] for process in cluster.list_processes(role="depot", tier="ssd")]
-    for pid in depot_pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(depot_pids)
     try:
         # The page fault keeps pages locked, and the extension makes the target wait for them.
         script = """if True:

@@ -11,6 +11,7 @@ import pytest
 
 from harness.cluster import get_exnode
 from harness.migration_loop import keep_migrating
+from harness.faults import suspend_processes
 from support import MIB, expect_errno, generate_bytes, start_python
 
 WRITER_COUNT = 16
@@ -108,8 +109,7 @@ def test_read_that_is_stuck_on_a_depot_outage_can_be_interrupted(cluster):
     data = generate_bytes(MIB, 1)
     paths[0].write_bytes(data)
     depot_pids = [process["pid"] for process in cluster.list_processes(role="depot", tier="ssd")]
-    for pid in depot_pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(depot_pids)
     try:
         reader = start_python("import sys; file = open(sys.argv[1], 'rb'); print(); file.read()",
                               paths[1])

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from small_cluster import suspend_processes
 from support import (MIB, capture_error, check_precondition, make_depot_option, open_new_files,
                      set_descriptor_limit, wait_until)
 
@@ -33,7 +34,7 @@ def save_files_during_outage(cluster, waiter_limit, save_file):
     errors = set()
     threads = [threading.Thread(target=lambda value: errors.add(capture_error(save_file, value)),
                                 args=(descriptor,), daemon=True) for descriptor in descriptors]
-    os.kill(depot_pid, signal.SIGSTOP)
+    suspend_processes(depot_pid)
     try:
         for thread in threads:
             thread.start()
@@ -81,7 +82,7 @@ def exhaust_waiter_limit(cluster, depot_pid):
     descriptors = [open_synchronous_file(cluster.mounts[0] / f"filler{index}")
                    for index in range(64)]
     with ThreadPoolExecutor(128) as executor:
-        os.kill(depot_pid, signal.SIGSTOP)
+        suspend_processes(depot_pid)
         try:
             byte_counts = executor.map(lambda descriptor: os.write(descriptor, b"x"), descriptors)
             time.sleep(1)

@@ -7,6 +7,7 @@ import threading
 
 import pytest
 
+from small_cluster import suspend_processes
 from support import (USER_ID, create_directory, make_depot_option, run_command, switch_user,
                      write_files)
 
@@ -30,7 +31,7 @@ def test_page_fault_beside_blocked_reads_of_another_user(cluster, blocked_count)
     mapping = mmap.mmap(os.open(reader / "healthy", os.O_RDONLY), 4096, mmap.MAP_PRIVATE)
     descriptors = [os.open(path, os.O_RDONLY) for path in (reader / "cold").iterdir()]
 
-    os.kill(depot_pid, signal.SIGSTOP)
+    suspend_processes(depot_pid)
     if (pid := os.fork()) == 0:
         switch_user(USER_ID)
         for descriptor in descriptors:

@@ -2,11 +2,11 @@
 
 import fcntl
 import os
-import signal
 import time
 
 from partitions import (end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
+from small_cluster import suspend_processes
 from support import (capture_error, check_precondition, create_directory_on_shard, create_file,
                      make_depot_option, wait_until)
 
@@ -51,7 +51,7 @@ def test_handle_from_after_eviction_outlasts_end_of_lock(cluster):
     check_precondition(wait_until(lambda: cluster.read_logs("meta*").count("evicts session") == 4,
                                   60), "not all shards have evicted mount0 within 60 s")
     time.sleep(1)
-    os.kill(lock_leader["pid"], signal.SIGSTOP)  # Its shard reports the eviction last.
+    suspend_processes(lock_leader["pid"])  # Its shard reports the eviction last.
     end_partitions()
     descriptor = os.open("file", os.O_WRONLY | os.O_SYNC, dir_fd=directory)
     os.listdir(cluster.mounts[0] / "lock")

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from mount.test_syncfs import needs_write_back
+from small_cluster import suspend_processes
 from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
                      make_depot_option, run_command, wait_until)
 
@@ -79,7 +80,7 @@ def test_fsync_reports_bytes_that_a_stopping_mount_discarded(cluster):
     descriptor = os.open(paths[0], os.O_WRONLY)
     os.write(descriptor, b"record")
     for name in "meta0", "meta1", "ssd-1":
-        os.kill(pids[name], signal.SIGSTOP)
+        suspend_processes(pids[name])
     pid_descriptor = os.pidfd_open(pids["mount0"])
     os.kill(pids["mount0"], signal.SIGTERM)
     check_precondition(select.select([pid_descriptor], [], [], 60)[0], "mount0 did not exit")

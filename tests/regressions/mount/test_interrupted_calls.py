@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from small_cluster import suspend_processes
 from support import MIB, capture_error, check_precondition, libc, make_depot_option
 
 DEPOT_COUNT = 4
@@ -82,7 +83,7 @@ def test_write_from_valid_mapping_gives_no_efault(cluster):
     mapping = mmap.mmap(os.open(cluster.mounts[0] / "file", os.O_RDONLY), MIB, prot=mmap.PROT_READ)
     mapping.madvise(mmap.MADV_RANDOM)
     leader_pid = get_root_leader_pid(cluster)
-    os.kill(leader_pid, signal.SIGSTOP)
+    suspend_processes(leader_pid)
     schedule_handled_signal(signal.SIGHUP)
     error = capture_error(os.write, os.memfd_create("output"), mapping)
     os.kill(leader_pid, signal.SIGCONT)

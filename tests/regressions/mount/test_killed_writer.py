@@ -12,6 +12,7 @@ import pytest
 
 from partitions import (DEFAULT_LEASE_SECONDS, end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, schedule_end_of_partitions, start_partition)
+from small_cluster import suspend_processes
 from support import capture_error, check_precondition, create_file, make_depot_option, wait_until
 
 
@@ -90,7 +91,7 @@ def test_job_beside_other_writer_exits_after_its_write(cluster):
 def pause_depots(cluster, seconds=2):
     for process in cluster.get_processes().values():
         if process["role"] == "depot":
-            os.kill(process["pid"], signal.SIGSTOP)
+            suspend_processes(process["pid"])
             threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()
 
 

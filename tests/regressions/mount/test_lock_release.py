@@ -10,6 +10,7 @@ import time
 import pytest
 
 from mount.test_syncfs import needs_write_back
+from small_cluster import suspend_processes
 from support import (USER_ID, capture_error, check_precondition, create_file, make_depot_option,
                      wait_until)
 
@@ -87,8 +88,7 @@ def test_lock_ends_with_process_killed_during_outage(cluster, is_saved):
     holder = multiprocessing.Process(target=hold_lock, daemon=True)
     holder.start()
     check_precondition(is_ready.wait(60), "the holder did not lock the file within 60 s")
-    for pid in meta_pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(*meta_pids)
     holder.terminate()
     time.sleep(3)
     assert not is_saved or wait_until(lambda: not holder.is_alive(), 30)

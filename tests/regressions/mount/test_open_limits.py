@@ -9,6 +9,7 @@ import time
 import pytest
 
 from mount.test_syncfs import create_private_cluster
+from small_cluster import suspend_processes
 from support import (KIB, USER_ID, capture_error, create_file,
                      make_depot_option, run_command)
 
@@ -29,8 +30,7 @@ def test_sigkill_ends_exit_that_waits_for_outage(cluster):
 
     def write_and_exit():
         os.write(os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT), b"record")
-        for pid in meta_pids:
-            os.kill(pid, signal.SIGSTOP)
+        suspend_processes(*meta_pids)
 
     process = multiprocessing.Process(target=write_and_exit)
     process.start()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from small_cluster import suspend_processes
 from support import check_precondition, create_directory, make_depot_option, run_command, wait_until
 
 SHARD_SHIFT = 48
@@ -107,8 +108,7 @@ def test_rename_of_killed_mount_does_not_follow_open_after_short_outage(cluster)
 
 def test_mkdir_of_killed_mount_does_not_follow_listing(cluster):
     _, pids, mount_pid = create_cluster(cluster)
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(*pids)
     with subprocess.Popen(["mkdir", *(cluster.mounts[0] / f"new{index}"
                                       for index in range(SHARD_COUNT))]):
         time.sleep(1)

@@ -13,6 +13,7 @@ import pytest
 
 from partitions import (DEFAULT_LEASE_SECONDS, enter_network_namespace, get_source_address,
                         list_ports, restart_with_source_address, start_partition)
+from small_cluster import suspend_processes
 from support import (capture_error, check_precondition, create_directory_on_shard, libc,
                      make_depot_option, measure_seconds, run_command, wait_until)
 
@@ -200,8 +201,7 @@ def test_logged_truncation_does_not_follow_read_of_mapping(cluster, flags):
     descriptor = os.open(first, os.O_WRONLY)
     mapping = mmap.mmap(os.open(second, flags), 0, prot=mmap.PROT_READ)
     assert mapping[:] == b"earlier"
-    for pid in follower_pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(*follower_pids)
     # A timer thread could not run while a page fault holds the interpreter's lock.
     with subprocess.Popen(["sh", "-c", 'sleep 0.4; kill -CONT "$@"', "sh",
                            *map(str, follower_pids)]):

@@ -9,7 +9,7 @@ import pytest
 
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster,
                            enable_fault_shim, find_leader, get_pids, restore_data_directories,
-                           set_control_field, try_start_processes, wait_for_exit,
+                           set_control_field, suspend_processes, try_start_processes, wait_for_exit,
                            wait_for_witnesses)
 from support import KIB, MIB, check_precondition, run_command, wait_until
 
@@ -138,7 +138,7 @@ def crash_survivor_as_leader(cluster, round_index):
     name = f"unconfirmed{round_index}"
     with ThreadPoolExecutor() as executor:
         for other_name in MAJORITY_NAMES:
-            os.kill(pids[other_name], signal.SIGSTOP)
+            suspend_processes(pids[other_name])
         creation = executor.submit((cluster.mounts[0] / name).mkdir)
         check_precondition(wait_until(lambda: is_logged(cluster, name), 10, 0.01),
                            "the survivor has not logged the mkdir")
