@@ -20,11 +20,16 @@ def test_fsck_names_unreadable_file(cluster, holder):
     for name in depots:
         erase_data_directory(cluster, name)
         cluster.start_process(name)
+    inode = path.stat().st_ino
     if holder is not None:  # The runbook: restore the listed files from elsewhere.
         (new_path := path.with_suffix(".new")).write_bytes(bytes(MIB))
         new_path.rename(path)
     check_precondition(wait_until(lambda: get_status(cluster).get("unavailable_segments"), 20),
                        "status reports no unreadable segment")
+    if holder == "snapshot":  # The deletion of `inode` passes its extents to a version inode.
+        check_precondition(wait_until(lambda: inode not in (
+            file["inode"] for file in cluster.query_json("fsck")["damaged_files"]), 30),
+            f"the replaced {inode=} was not deleted")
     output = cluster.run_exnode("fsck", check=False).stdout
     lines = [line for line in output.splitlines() if line.startswith("unreadable file")]
     assert lines and all("results.dat" in line for line in lines), lines
