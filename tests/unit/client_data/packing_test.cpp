@@ -1,3 +1,4 @@
+#include <latch>
 #include <thread>
 
 #include "file_fixture.h"
@@ -20,19 +21,27 @@ class PackingTest : public FileTest {
 
   /// Writes the files, and flushes them at once.
   void write_files() {
-    std::vector<std::shared_ptr<FileHandle>> handles;
+    // The writes wait for `all_prepared`, or old ones would be uploaded singly in the background.
+    std::latch all_prepared(kFileCount + 1);
+    std::latch all_written(kFileCount);
+    std::latch all_flushing(kFileCount);
+    std::vector<std::jthread> threads;
+    threads.reserve(kFileCount);
     for (size_t index = 0; index < kFileCount; ++index) {
-      handles.push_back(
-          client->open(inodes.emplace_back(cluster.create_file(kCodedPolicy))).value());
-      ASSERT_TRUE(handles.back()->write(0, generate_bytes(kFileSize, inodes.back().id()), {}));
+      threads.emplace_back([&, inode = inodes.emplace_back(cluster.create_file(kCodedPolicy))] {
+        const auto handle = client->open(inode).value();
+        const std::string bytes = generate_bytes(kFileSize, inode.id());
+        all_prepared.arrive_and_wait();
+        EXPECT_TRUE(handle->write(0, bytes, {}));
+        all_written.arrive_and_wait();
+        all_flushing.count_down();
+        EXPECT_TRUE(handle->flush({}));
+      });
     }
     set_depots_paused(true);
-    std::vector<std::jthread> threads;
-    threads.reserve(handles.size());
-    for (const auto& handle : handles) {
-      threads.emplace_back([&handle] { EXPECT_TRUE(handle->flush({})); });
-    }
-    std::this_thread::sleep_for(100ms);
+    all_prepared.arrive_and_wait();
+    all_flushing.wait();
+    std::this_thread::sleep_for(1s);  // The workers start the uploads.
     set_depots_paused(false);
   }
 
