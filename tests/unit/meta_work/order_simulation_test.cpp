@@ -101,7 +101,11 @@ class OrderSimulationTest : public WorkTest {
     ++order_count_;
     started_bytes_ += static_cast<uint64_t>(byte_count);
     const double rate = migrator.worker_rate / (started_bytes_ > slow_start_bytes_ ? 10 : 1);
-    const auto duration = std::chrono::duration_cast<Duration>(1s * byte_count / rate);
+    auto duration = std::chrono::duration_cast<Duration>(1s * byte_count / rate);
+    if (std::ranges::count(claim.copy().ranges(), slow_file_, &pb::CopyRange::inode) != 0) {
+      duration += 60s;
+      ++slow_file_copy_count_;
+    }
     migrator.copies.push_back({std::move(claim), shards_.get_time() + duration});
   }
 
@@ -189,6 +193,8 @@ class OrderSimulationTest : public WorkTest {
   uint64_t total_bytes_ = 0;
   uint64_t started_bytes_ = 0;
   uint64_t slow_start_bytes_ = UINT64_MAX;  ///< Later copies take ten times as long.
+  InodeId slow_file_ = kNoInode;            ///< Delays each copy that includes it.
+  uint64_t slow_file_copy_count_ = 0;
   uint64_t local_bytes_ = 0;
   uint64_t order_count_ = 0;
   std::clock_t claim_clocks_ = 0;
@@ -223,6 +229,15 @@ TEST_F(OrderSimulationTest, JobEndsIfAllCopiesBecomeSlowAtItsEnd) {
   run_migration();
 
   EXPECT_LT(started_bytes_, total_bytes_ + 2 * kGiB);
+}
+
+TEST_F(OrderSimulationTest, CopyFromSlowSourceIsRevokedOnce) {
+  write_files(512);
+  slow_file_ = files_.front();
+
+  run_migration();
+
+  EXPECT_EQ(slow_file_copy_count_, 2);
 }
 
 TEST_F(OrderSimulationTest, SlowMigratorDoesNotDelayTheJob) {

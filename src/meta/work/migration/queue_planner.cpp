@@ -386,6 +386,18 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
   }
 }
 
+bool QueuePlanner::try_mark_revoked(const std::vector<FileRange>& ranges) {
+  for (const FileRange& range : ranges) {
+    for (const auto& [begin, end] : passes_.at(range.inode).revoked_ranges) {
+      if (begin < range.end && range.begin < end) return false;
+    }
+  }
+  for (const FileRange& range : ranges) {
+    passes_.at(range.inode).revoked_ranges.emplace_back(range.begin, range.end);
+  }
+  return true;
+}
+
 std::optional<pb::CompleteTasksRequest> QueuePlanner::take_completed_tasks() {
   if (completed_inodes_.empty()) return std::nullopt;
   size_t count = std::min<size_t>(completed_inodes_.size(), op::kMaxPagedTasksPerCommand);

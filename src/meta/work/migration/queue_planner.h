@@ -49,6 +49,8 @@ class QueuePlanner {
   /// files of `result` get another pass after a delay, unless a job's file has lost its bytes.
   void release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
                       const pb::ClaimResult& result);
+  /// Marks the claimed `ranges` as revoked, unless their passes have revoked one of them before.
+  bool try_mark_revoked(const std::vector<FileRange>& ranges);
 
   /// Ends `task` without waiting for its turn, if its file is deleted or has another policy.
   void drop_stale_task(InodeId inode, const pb::Task& task);
@@ -79,6 +81,7 @@ class QueuePlanner {
     uint64_t generation = 0;
     ByteRanges unplanned_ranges;   ///< The last is next.
     uint64_t deferred_length = 0;  ///< Of its ranges in `deferred_ranges_`.
+    std::vector<std::pair<uint64_t, uint64_t>> revoked_ranges;
     uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
     bool has_unreadable_range = false;  ///< Another pass may read it.

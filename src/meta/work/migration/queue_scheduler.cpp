@@ -304,7 +304,8 @@ bool QueueScheduler::revoke_overdue_copy(QueueId id, const std::vector<FileRange
   Queue& queue = queues_.at(id);
   // The swap of a whole segment is prepared on the shard, and a limit would charge the bytes twice.
   if (ranges.front().inode == 0 || get_bandwidth_limit(queue) > 0 || !is_ending(id) ||
-      !queue.durations.is_overdue(get_copy_cost(ranges, byte_count), duration)) {
+      !queue.durations.is_overdue(get_copy_cost(ranges, byte_count), duration) ||
+      !queue.planner.try_mark_revoked(ranges)) {
     return false;
   }
   queue.durations.record_revoked_copy();

@@ -31,7 +31,7 @@ class QueueScheduler {
   void finish_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
                    Duration duration, const pb::ClaimResult& result);
   /// Undoes a plan and returns true, if the queue is ending and the copy has lasted far longer than
-  /// its others.
+  /// its others. No range is revoked twice, since a slow source delays every migrator's copy.
   bool revoke_overdue_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
                            Duration duration);
   /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
