@@ -1,0 +1,15 @@
+# QO3: `incremental-rsync` gave a private file another file's mode and owner
+
+**Found by:** an independent, model-run test. Release cba6541 has it too.
+
+**How it showed:** One of two hard links was replaced by a file with the same bytes and mode 0666. In the copy, both names stayed linked, and the untouched one became 0666 too.
+
+**Cause:** If the bytes are equal, `rsync` changes the attributes of the copy's inode in place. It creates links, but never separates them.
+
+**Fix:** Before it copies, the program deletes each hard-linked file of the changed trees in the copy, unless all its names are in those trees and still name one file on the mount.
+
+**Rejected:** Deleting only the paths that the feed reports as created misses a renamed directory, and a full copy into an old target. `--ignore-times` rewrites every file of a changed tree.
+
+**Cost:** One walk of the copy's changed trees. A file there whose copy has a name outside them is copied again, as after `cp -al` of the target.
+
+**Test:** `tests/regressions/retention/test_incremental_rsync_links.py`.
