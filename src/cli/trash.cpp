@@ -143,19 +143,21 @@ Status restore_entries(const TrashOptions& options) {
 Status purge_entries(const TrashOptions& options) {
   MountPath path = TRY(MountPath::resolve(options.path));
   TRY(path.client.resolve_writable_inode(path.existing_directory));
-  const TrashListing listing = TRY(fetch_trash(path, TRY(resolve_user(options, path))));
+  std::optional<uint32_t> owner = TRY(resolve_user(options, path));
+  const TrashListing listing = TRY(fetch_trash(path, owner));
   if (listing.entries.empty()) {
     return make_error(ErrorCode::kNotFound, "your trash has nothing at or below {}",
                       escape_text(path.get_absolute_path().native()));
   }
-  const bool has_file_override = TRY(can_access_foreign_trash(path));
+  // A user's listing includes the files of others that this user has removed.
+  if (!TRY(can_access_foreign_trash(path))) owner = geteuid();
   std::map<ShardId, std::vector<pb::PurgeTrashRequest>> requests;
   std::set<InodeId> kept_directories;  // The paths of entries that stay lead through these.
   uint64_t denied_count = 0;
   uint64_t kept_count = 0;
   for (const pb::TrashEntry& entry : std::views::reverse(listing.entries)) {
     const bool is_selected = options.filter.matches_age(entry);
-    const bool is_denied = is_selected && !has_file_override && geteuid() != entry.owner();
+    const bool is_denied = is_selected && owner && *owner != entry.owner();
     denied_count += is_denied ? 1 : 0;
     if (!is_selected || is_denied || entry.may_have_hidden_entries() ||
         kept_directories.contains(entry.inode())) {
