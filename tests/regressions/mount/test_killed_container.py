@@ -24,12 +24,9 @@ def test_killed_processes_exit(cluster, last_process):
     """The unmount at the namespace's end does not wait for a reply from the exiting process."""
     cluster.create("--no-throttle", make_depot_option(ssd=3))
     cluster.stop_processes("mount0")
-    # The namespace drops its copies of other clusters' mounts, whose processes may be paused.
     process = subprocess.Popen(
-        ["unshare", "--mount", "sh", "-c",
-         'umount --all --lazy --no-canonicalize --types fuseblk.exnode; exec "$@"', "sh",
-         cluster.binary, "mount", "--config", cluster.get_config_path("mount0"), "--ready-fd", "1"],
-        stdout=subprocess.PIPE)
+        ["unshare", "--mount", cluster.binary, "mount", "--config",
+         cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
     check_precondition(process.stdout.read(1), "the mount did not start in a mount namespace")
     device = os.stat(f"/proc/{process.pid}/root{cluster.mounts[0]}").st_dev
     watchdog_pid = int(run_command("ps", "-o", "pid=", "--ppid", process.pid).stdout)

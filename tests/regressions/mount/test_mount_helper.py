@@ -8,8 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support import (MNT_DETACH, check_precondition, libc, make_depot_option, run_command,
-                     wait_until)
+from support import check_precondition, libc, make_depot_option, run_command, wait_until
 
 CLONE_NEWNS = 0x20000
 META_NAMES = ("meta0", "meta1", "meta2")
@@ -22,10 +21,6 @@ def prepare_helper_command(cluster, options):
     cluster.stop_processes("mount0")
     check_precondition(libc.unshare(CLONE_NEWNS) == 0, "cannot create a mount namespace")
     run_command("mount", "--make-rprivate", "/")
-    # This namespace's copies would keep other clusters' mounts alive after their unmount.
-    for row in map(str.split, Path("/proc/self/mounts").read_text().splitlines()):
-        if row[2].endswith(".exnode"):
-            libc.umount2(row[1].encode(), MNT_DETACH)
     run_command("mount", "--make-rshared", "/")  # As systemd does at boot.
     os.environ.update(PATH=f"{cluster.binary.parent}:{os.environ['PATH']}",
                       EXNODE_MOUNT_LOG=str(cluster.directory / "logs" / "helper.log"),

@@ -2,9 +2,8 @@
 
 import subprocess
 import sys
-from pathlib import Path
 
-from support import (MNT_DETACH, check_precondition, create_directory, format_result, libc,
+from support import (check_precondition, create_directory, format_result, libc,
                      make_depot_option, run_command)
 
 CLONE_NEWNS = 0x20000
@@ -46,10 +45,6 @@ def start_limited_mount(cluster):
         chmod 755 config logs
         chown -R {MOUNT_USER_ID} mnt1 config/mount1 logs/mount1.log
         """, cluster.binary, cwd=cluster.directory)
-    # This namespace's copies would keep other clusters' mounts alive after their unmount.
-    for row in map(str.split, Path("/proc/self/mounts").read_text().splitlines()):
-        if row[2].endswith(".exnode") and row[1] != str(cluster.mounts[0]):
-            libc.umount2(row[1].encode(), MNT_DETACH)
     process = subprocess.Popen(
         [cluster.directory / "exnode", "mount", "--config", cluster.get_config_path("mount1"),
          "--ready-fd", "1"],

@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
@@ -43,10 +42,6 @@ def start_user_mount(cluster):
         chmod 755 config logs
         chown -R {MOUNT_USER_ID} mnt1 config/mount1 logs/mount1.log
         """, cwd=cluster.directory)
-    # This namespace's copies would keep other clusters' mounts alive after their unmount.
-    for row in map(str.split, Path("/proc/self/mounts").read_text().splitlines()):
-        if row[2].endswith(".exnode") and row[1] != str(cluster.mounts[0]):
-            libc.umount2(row[1].encode(), MNT_DETACH)
     process = subprocess.Popen(
         [cluster.binary, "mount", "--config", cluster.get_config_path("mount1"), "--ready-fd", "1"],
         stdout=subprocess.PIPE, cwd="/", user=MOUNT_USER_ID, group=MOUNT_USER_ID, extra_groups=[])
