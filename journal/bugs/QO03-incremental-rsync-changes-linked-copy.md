@@ -12,4 +12,4 @@
 
 **Cost:** One walk of the copy's changed trees. A file there whose copy has a name outside them is copied again, as after `cp -al` of the target.
 
-**Test:** `tests/regressions/retention/test_incremental_rsync_links.py`.
+**Test:** `tests/regressions/retention/test_incremental_rsync_links.py`; its cases `new_file` and `no_cursor` fail without the fix.

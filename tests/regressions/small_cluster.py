@@ -73,6 +73,16 @@ def suspend_processes(*pids):
                        f"pids={pids} did not stop within 30 s")
 
 
+def suspend_mount(pid):
+    """Sends SIGSTOP, and waits for the first thread to stop, after which none runs user code.
+
+    A thread that waits for a request to its own mount never reaches state T.
+    """
+    os.kill(pid, signal.SIGSTOP)
+    check_precondition(wait_until(lambda: "T" in list_thread_states(pid), 30, 0.001),
+                       f"pid={pid} did not stop within 30 s")
+
+
 def resume_processes(*pids):
     for pid in pids:
         os.kill(pid, signal.SIGCONT)

@@ -12,6 +12,7 @@ import time
 import pytest
 
 import partitions
+from small_cluster import suspend_mount
 from support import (KIB, MIB, capture_error, libc, make_depot_option, measure_seconds, run_workers,
                      start_workers)
 
@@ -106,7 +107,7 @@ def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
     for _ in range(5):
         os.pread(reader, 1, 0)
         time.sleep(1)  # For the renewal of that mount's lease.
-        os.kill(pid, signal.SIGSTOP)
+        suspend_mount(pid)
         os.write(descriptor, b"new")
         fault_seconds = measure_seconds(mapping.__getitem__, 0)
         sync_seconds = measure_seconds(os.fsync, descriptor)

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import check_precondition, make_depot_option, start_workers
 
 OTHER_RECORD, OWN_RECORD = b"o" * 16, b"m" * 16
@@ -36,7 +37,7 @@ def test_append_from_slow_mapping_keeps_synced_records(cluster, append_count):
 
     collect_results = start_workers(append_own_record, 1)
     barrier.wait()
-    os.kill(source_pid, signal.SIGSTOP)
+    suspend_mount(source_pid)
     barrier.wait()
     time.sleep(0.2)
     start_time = time.monotonic()

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from small_cluster import create_small_cluster, get_pids, suspend_processes
+from small_cluster import create_small_cluster, get_pids, suspend_mount
 from support import check_precondition, libc
 
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
@@ -59,7 +59,7 @@ def test_linked_write_lands_at_its_offset(cluster, delay_seconds):
     timer = subprocess.Popen(["sh", "-c", f"read line; sleep {PAUSE_SECONDS}; kill -CONT {pid}"],
                              stdin=subprocess.PIPE)
     time.sleep(0.1)
-    suspend_processes(pid)
+    suspend_mount(pid)
     timer.stdin.close()
     wait_for_result = submit_delayed_write(descriptor, buffer, RECORD_SIZE, delay_seconds)
     os.pwritev(descriptor, [b"a" * RECORD_SIZE], 0, os.RWF_APPEND)

@@ -13,6 +13,7 @@ import pytest
 
 from mappings.test_kernel_state_after_loss import map_file
 from preload import restart_with_library
+from small_cluster import suspend_mount
 from support import KIB, MIB, make_content, make_depot_option, run_workers, start_workers
 
 PAGE_SIZE = mmap.PAGESIZE
@@ -232,11 +233,11 @@ def test_pinned_page_survives_mmap_on_a_stopped_mount(cluster):
     descriptor = os.open(paths[0], os.O_RDWR)
     mapping = mmap.mmap(descriptor, PAGE_SIZE)
     target_pid, source_pid = (cluster.get_processes()[f"mount{index}"]["pid"] for index in (0, 1))
-    os.kill(source_pid, signal.SIGSTOP)
+    suspend_mount(source_pid)
     wait_for_read = start_workers(lambda _: os.preadv(source, [mapping], 0), 1)
     time.sleep(0.5)
     mapping.flush()
-    os.kill(target_pid, signal.SIGSTOP)
+    suspend_mount(target_pid)
     time.sleep(0.02)
     timer = threading.Timer(0.2, os.kill, [target_pid, signal.SIGCONT])
     timer.start()

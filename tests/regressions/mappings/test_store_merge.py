@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import create_file, make_depot_option, run_workers
 
 SYNC_COUNT = 100
@@ -47,7 +48,7 @@ def test_store_on_paused_mount_replaces_earlier_write(cluster):
     with open(f"/proc/{mount_pid}/task/{mount_pid}/children") as children:
         pids = [*map(int, children.read().split()), mount_pid]  # The watchdog would drop the page.
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        suspend_mount(pid)
     try:
         os.pwrite(os.open(paths[1], os.O_WRONLY | os.O_SYNC), b"two", 0)
         mapping[:3] = b"six"

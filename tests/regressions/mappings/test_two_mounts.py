@@ -12,7 +12,7 @@ import time
 
 import pytest
 
-from small_cluster import suspend_processes, wait_until_idle
+from small_cluster import suspend_mount, wait_until_idle
 from support import (KIB, call_with_timeout, capture_error, check_precondition, libc,
                      make_depot_option, run_command, run_workers, start_workers, wait_until)
 
@@ -94,7 +94,7 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
     pid = cluster.get_processes()["mount0"]["pid"]
     mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 4 * KIB, prot=mmap.PROT_READ)
     check_precondition(mapping[:1] == b"A", "the first load gave a wrong byte")
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     try:
         writer = os.open(paths[1], os.O_WRONLY)
         os.pwrite(writer, b"B", 0)
@@ -120,7 +120,7 @@ def test_paused_mount_gives_no_false_end_of_file(cluster, has_pages):
     if has_pages:
         os.sendfile(os.memfd_create("earlier copy"), source, 0, 100)
     wait_until_idle(pid)
-    suspend_processes(pid)
+    suspend_mount(pid)
     try:
         os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"B" * 100)
         assert wait_until(lambda: read_kernel_size(source) > 200, 30)
@@ -138,7 +138,7 @@ def test_append_after_pause_has_the_offset_of_the_end(cluster, is_closed):
     pid = cluster.get_processes()["mount0"]["pid"]
     reader = os.open(paths[0], os.O_RDONLY)
     wait_until_idle(pid)
-    suspend_processes(pid)
+    suspend_mount(pid)
     is_hidden = wait_until(lambda: read_kernel_size(reader) > 100, 30)
     os.kill(pid, signal.SIGCONT)
     assert is_hidden

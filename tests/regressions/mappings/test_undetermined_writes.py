@@ -15,6 +15,7 @@ import pytest
 
 from mappings.test_asynchronous_io import OP_WRITE, Ring, make_submission, write_through_ring
 from mappings.test_untraceable_callers import create_contained_file
+from small_cluster import suspend_mount
 from support import MIB, capture_error, run_command, run_workers, start_workers
 
 CALLERS = ["ring", "direct_ring", "untraceable"]
@@ -97,7 +98,7 @@ def test_long_first_append_replaces_no_saved_bytes(cluster, caller):
     write_record, other_path = open_writer(cluster, caller)
     descriptor = os.open(other_path, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
     pid = cluster.get_processes()["mount1"]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     collect_results = start_workers(lambda rank: (
         os.write(descriptor, b"B" * 3 * MIB) if rank
         else write_record(b"A" * 3 * MIB, os.RWF_APPEND)), 2)
@@ -184,7 +185,7 @@ def test_queued_append_leaves_no_hole_after_a_truncation(cluster):
     write_record, other_path = open_writer(cluster, "ring")
     write_record(b"header")
     pid = cluster.get_processes()["mount1"]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     wait_for_append = start_workers(lambda _: write_record(b"AAAA", os.RWF_APPEND), 1)
     os.truncate(other_path, 0)
     os.kill(pid, signal.SIGCONT)

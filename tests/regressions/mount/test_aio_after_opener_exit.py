@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from small_cluster import create_small_cluster, get_pids, resume_processes, suspend_processes
+from small_cluster import create_small_cluster, get_pids, resume_processes, suspend_mount
 from support import USER_ID, check_precondition, libc, run_workers, wait_until
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
@@ -68,6 +68,6 @@ def test_write_completes_after_children_have_exited(cluster, writer_count):
     (mount / "file").write_bytes(bytes(4 * BLOCK_SIZE))
     descriptor = os.open(mount / "file", os.O_WRONLY | os.O_DIRECT)
     run_workers(lambda index: index < writer_count and os.pwrite(descriptor, buffer, 0), 2)
-    suspend_processes(pid)
+    suspend_mount(pid)
     assert write_from_exiting_thread(descriptor, buffer,
                                      lambda: resume_processes(pid)) == BLOCK_SIZE

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import check_precondition, make_depot_option, run_command
 
 
@@ -30,7 +31,7 @@ def test_killed_processes_exit(cluster, last_process):
     check_precondition(process.stdout.read(1), "the mount did not start in a mount namespace")
     device = os.stat(f"/proc/{process.pid}/root{cluster.mounts[0]}").st_dev
     watchdog_pid = int(run_command("ps", "-o", "pid=", "--ppid", process.pid).stdout)
-    os.kill(watchdog_pid, signal.SIGSTOP)
+    suspend_mount(watchdog_pid)
     pids = [watchdog_pid, process.pid] if last_process == "mount" else [process.pid, watchdog_pid]
     for pid in pids:
         pid_descriptor = os.pidfd_open(pid)

@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import (MIB, TIMEOUT_EXIT_CODE, make_depot_option, run_command, start_workers,
                      wait_until)
 
@@ -33,7 +34,7 @@ def test_calls_fail_and_mount_restarts(cluster):
     def load_first_byte(_):
         signal.signal(signal.SIGBUS, signal.SIG_DFL)
         mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), MIB, mmap.MAP_PRIVATE, mmap.PROT_READ)
-        os.kill(pid, signal.SIGSTOP)
+        suspend_mount(pid)
         time.sleep(0.1)
         return mapping[0]
 

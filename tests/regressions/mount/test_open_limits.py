@@ -9,7 +9,7 @@ import time
 import pytest
 
 from mount.test_syncfs import create_private_cluster
-from small_cluster import suspend_processes
+from small_cluster import suspend_mount, suspend_processes
 from support import (KIB, USER_ID, capture_error, create_file,
                      make_depot_option, run_command)
 
@@ -67,7 +67,7 @@ def test_command_does_not_wait_for_paused_mount(cluster, command):
     pid = cluster.get_processes()["mount0"]["pid"]
     (cluster.mounts[0] / "file").write_bytes(b"record")
     time.sleep(2)
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     result = run_command(*command.split(), cluster.mounts[0], timeout=8, check=False)
     os.kill(pid, signal.SIGCONT)
     assert result.returncode == 0

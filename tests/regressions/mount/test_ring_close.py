@@ -12,6 +12,7 @@ import time
 from mappings.test_asynchronous_io import (AT_FDCWD, IOSQE_FIXED_FILE, OP_CLOSE, OP_OPENAT,
                                            OP_WRITE, SYS_IO_URING_ENTER, Ring, call_kernel,
                                            make_submission)
+from small_cluster import suspend_mount
 from support import MIB, check_precondition, create_file, make_depot_option
 
 OP_POLL_ADD, IOSQE_IO_LINK, POLLIN = 6, 4, 1
@@ -70,7 +71,7 @@ def test_close_saves_write_beside_blocking_write(cluster):
     select.select([], [descriptor], [])  # A mount's first poll waits for a reply.
     os.close(descriptor)
     pid = cluster.get_processes()["mount0"]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     threading.Timer(0.5, os.kill, [pid, signal.SIGCONT]).start()
     threading.Timer(0.55, os.read, [reader, MIB]).start()
     time.sleep(0.1)

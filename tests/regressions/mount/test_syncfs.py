@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from harness.kernel import RELEASE
+from small_cluster import suspend_mount
 from support import (USER_ID, capture_error, check_precondition, create_file, libc,
                      make_depot_option, run_command, wait_until)
 
@@ -180,7 +181,7 @@ def test_syncfs_saves_stores_while_request_queue_is_congested(cluster):
     for mapping in mappings:
         mapping[:] = b"record"
     descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
-    os.kill(pid, signal.SIGSTOP)
+    suspend_mount(pid)
     threading.Timer(0.2, os.kill, [pid, signal.SIGCONT]).start()
     assert call_syncfs(descriptor) is None
     os.kill(pid, signal.SIGKILL)

@@ -10,6 +10,7 @@ import pytest
 
 from mount.test_pid_namespace import create_cluster
 from names.test_stale_kernel_state import ACL_NAME, start_cluster
+from small_cluster import suspend_mount
 from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
                      switch_user)
 
@@ -31,7 +32,7 @@ def test_paused_mount_denies_access_after_chmod(cluster):
     other_directory.chmod(0o700)
     time.sleep(0.5)
     capture_error(os.getxattr, f"/proc/self/fd/{descriptor}", ACL_NAME)
-    os.kill(mount_pid, signal.SIGSTOP)
+    suspend_mount(mount_pid)
     time.sleep(0.05)
     barrier.wait()
     time.sleep(1.3)
@@ -62,7 +63,7 @@ def test_change_during_pause_denies_waiting_open(cluster, change, changed_name, 
 
     collect_results = start_workers(open_file, 1)
     time.sleep(0.7)
-    os.kill(mount_pid, signal.SIGSTOP)
+    suspend_mount(mount_pid)
     if change == "chown":
         os.chown(other_root / changed_name, 0, 0)
     else:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import (USER_ID, capture_error, create_directory, libc, make_depot_option, run_command,
                      run_workers, start_workers, switch_user, wait_until)
 
@@ -103,7 +104,7 @@ def test_exclusive_create_of_paused_mount_applies_once(cluster):
         stop_event.clear()
         collect_results = start_workers(create_files, CREATOR_COUNT)
         time.sleep(0.1)
-        os.kill(creator_pid, signal.SIGSTOP)
+        suspend_mount(creator_pid)
         removed_paths = sum(run_workers(remove_files, CREATOR_COUNT), [])
         stop_event.set()
         time.sleep(1)
@@ -141,7 +142,7 @@ def check_creates_beside_paused_mount(cluster):
         create_directory(cluster.mounts[0] / str(index))
     for index in range(CREATOR_COUNT):
         (cluster.mounts[2] / str(index)).stat()
-    os.kill(cluster.get_processes()["mount2"]["pid"], signal.SIGSTOP)
+    suspend_mount(cluster.get_processes()["mount2"]["pid"])
 
     def create_or_remove_file(worker):
         index, mount = divmod(worker, 2)

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from small_cluster import suspend_mount
 from support import (capture_error, check_precondition, create_directory, make_depot_option,
                      run_workers, start_workers)
 
@@ -21,7 +22,7 @@ def test_stopped_mount_blocks_only_its_locked_ranges(cluster):
     for _ in range(200):
         fcntl.lockf(first, fcntl.LOCK_EX, 1)
         fcntl.lockf(first, fcntl.LOCK_UN, 1)
-    os.kill(mount_pid, signal.SIGSTOP)
+    suspend_mount(mount_pid)
     errors = [capture_error(fcntl.lockf, second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
               for offset in (100, 0)]
     os.kill(mount_pid, signal.SIGCONT)

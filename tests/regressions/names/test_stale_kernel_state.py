@@ -10,6 +10,7 @@ import pytest
 
 from partitions import (DEFAULT_LEASE_SECONDS, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
+from small_cluster import suspend_mount
 from support import (MNT_DETACH, capture_error, check_precondition, create_directory, libc,
                      make_depot_option, run_command, wait_until)
 
@@ -42,7 +43,7 @@ def test_acl_of_path_descriptor_is_current_on_paused_mount(cluster):
     mount_pid = cluster.get_processes()["mount1"]["pid"]
     descriptor_path = f"/proc/self/fd/{os.open(paths[1], os.O_PATH)}"
     os.getxattr(descriptor_path, ACL_NAME)
-    os.kill(mount_pid, signal.SIGSTOP)
+    suspend_mount(mount_pid)
     run_command("setfacl", "-m", "u:2:r", paths[0])
     timer = threading.Timer(1, os.kill, (mount_pid, signal.SIGCONT))
     timer.start()
