@@ -20,10 +20,16 @@ constexpr std::array kChownCalls{
 #endif
     SYS_fchown, SYS_fchownat};
 
+/// Root has CAP_FSETID unless the mount can see that it lacks it.
+bool has_fsetid_capability(const Request& request) {
+  return (request.caller.uid == 0 && request.caller.pid == 0) ||
+         has_effective_capability(request, CAP_FSETID);
+}
+
 /// Returns the setuid and setgid bits that a write by the caller clears.
 uint32_t get_cleared_bits(const Request& request, const pb::Inode& record) {
-  if (S_ISDIR(record.mode()) || (record.mode() & kSetIdBits) == 0 || request.caller.uid == 0 ||
-      has_effective_capability(request, CAP_FSETID)) {
+  if (S_ISDIR(record.mode()) || (record.mode() & kSetIdBits) == 0 ||
+      has_fsetid_capability(request)) {
     return 0;
   }
   return request.is_in_group(record.gid()) || has_inode_capability(request, record, CAP_FSETID)
@@ -161,8 +167,8 @@ Result<AccessState> get_access_state(Request& request, InodeId inode) {
 }
 
 bool may_keep_privileges(const Request& request, const pb::Inode& record) {
-  return request.caller.uid == 0 ||
-         (get_privilege_bits(record.mode()) != 0 && has_effective_capability(request, CAP_FSETID));
+  return get_privilege_bits(record.mode()) == 0 ? request.caller.uid == 0
+                                                : has_fsetid_capability(request);
 }
 
 Status save_before_privileges(Request& request, InodeId inode) {
