@@ -21,7 +21,7 @@ constexpr Duration kHostTimeout = 10s;
 /// How long a queue that is ending, or has no claim, waits for a migrator on a source host.
 constexpr Duration kMaxLocalWait = 500ms;
 constexpr size_t kMaxUnassignedCount = 16;
-/// Suffices for the other migrators to take the ranges of a revoked claim.
+/// Suffices for the other migrators to take the ranges of a revoked or failed claim.
 constexpr Duration kExclusionTime = 2s;
 /// Bounds the planning ahead for small files, whose limit is not the network.
 constexpr int kMaxRangesForLocality = 256;
@@ -194,6 +194,16 @@ bool Dispatcher::allows_remote_reads(const UnassignedOrder& unassigned, const st
                                                       : demand.needs_links);
 }
 
+bool Dispatcher::is_withheld(const UnassignedOrder& unassigned, const Migrator& migrator) const {
+  const auto has_fewer_failures = [&](const Poll& poll) {
+    const auto other = migrators_.find(poll.migrator);
+    return other != migrators_.end() && other->second.failure_count < migrator.failure_count;
+  };
+  return unassigned.active.queue != 0 && queues_.is_failing(unassigned.active.queue) &&
+         context_.get_time() < unassigned.active.deadline - kAssignmentTimeout + kExclusionTime &&
+         std::ranges::any_of(polls_, has_fewer_failures);
+}
+
 void Dispatcher::update_locality() {
   remote_demands_.clear();
   for (const UnassignedOrder& unassigned : unassigned_orders_) {
@@ -247,7 +257,10 @@ void Dispatcher::announce_orders() {
     const auto is_open = [&](const UnassignedOrder& unassigned) {
       return allows_remote_reads(unassigned, migrator.host, /*has_busy_cores=*/false);
     };
-    if (context_.get_time() < migrator.exclusion_end_time) continue;
+    if (context_.get_time() < migrator.exclusion_end_time ||
+        is_withheld(unassigned_orders_.front(), migrator)) {
+      continue;
+    }
     if (!has_preference || source_hosts.contains(migrator.host)) {
       candidates.emplace_back(Rank(Access::kLocalOrder, migrator.last_claim_id), poll);
     } else if (queues_.has_local_ranges(migrator.host)) {
@@ -355,6 +368,10 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   } else if (active.segment != 0) {
     finish_repair(active, result);
   } else {
+    if (const auto migrator = migrators_.find(active.migrator); migrator != migrators_.end()) {
+      uint64_t& failure_count = migrator->second.failure_count;
+      failure_count = result.has_error() ? failure_count + 1 : 0;
+    }
     queues_.finish_copy(active.queue, active.ranges, active.byte_count,
                         context_.get_time() - active.start_time, result);
   }
@@ -447,6 +464,9 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
       });
   if (position == unassigned_orders_.end() && !request.requires_locality())
     position = open_position;
+  if (position != unassigned_orders_.end() && is_withheld(*position, migrator)) {
+    return callback(pb::Claim());
+  }
   if (position != unassigned_orders_.end() &&
       position->claim.priority() == pb::PRIORITY_MIGRATION &&
       !slow_start_.admit_claim(claims_.size(), context_.has_foreground())) {

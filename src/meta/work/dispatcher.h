@@ -45,6 +45,7 @@ class Dispatcher : public LeaderService {
     uint64_t last_claim_id = 0;
     std::string host;              ///< Empty until it has asked for a claim.
     TimePoint exclusion_end_time;  ///< After a revocation, it gets no claim before this time.
+    uint64_t failure_count = 0;    ///< Of its copies for queues, since the last that succeeded.
   };
   struct ActiveClaim {
     TimePoint deadline;
@@ -93,6 +94,8 @@ class Dispatcher : public LeaderService {
   /// Returns false if the order waits for a migrator on one of its source hosts.
   bool allows_remote_reads(const UnassignedOrder& unassigned, const std::string& host,
                            bool has_busy_cores) const;
+  /// Returns true while an order of a failing queue waits for an idle migrator with fewer failures.
+  bool is_withheld(const UnassignedOrder& unassigned, const Migrator& migrator) const;
   void update_locality();
   void announce_orders();
   template <typename Predicate>

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "exnode/wait_profile.h"
+#include "rpc/error_conversion.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -22,6 +23,7 @@ class OrderSimulationTest : public WorkTest {
   struct Migrator {
     Caller caller;
     double worker_rate = kWorkerRate;
+    bool is_isolated = false;  ///< All its copies fail.
     bool has_work = false;
     bool is_polling = false;
     std::vector<Copy> copies;
@@ -146,8 +148,13 @@ class OrderSimulationTest : public WorkTest {
         request.add_active(copy.claim.id());
         return false;
       }
-      execute_copy(0, copy.claim.copy());
-      request.add_finished()->set_claim(copy.claim.id());
+      pb::ClaimResult& result = *request.add_finished();
+      result.set_claim(copy.claim.id());
+      if (migrator.is_isolated) {
+        *result.mutable_error() = rpc::encode_error({ErrorCode::kTimeout, "no depot answers"});
+      } else {
+        execute_copy(0, copy.claim.copy());
+      }
       return true;
     });
     const auto reply = shards_.call(op::kReportClaims, 0, request, migrator.caller).value();
@@ -238,6 +245,17 @@ TEST_F(OrderSimulationTest, CopyFromSlowSourceIsRevokedOnce) {
   run_migration();
 
   EXPECT_EQ(slow_file_copy_count_, 2);
+}
+
+TEST_F(OrderSimulationTest, OtherHostTakesTheOrderOfIsolatedSourceHosts) {
+  write_files(1);
+  const pb::Segment source = get_segment(list_extents(files_.front()).front().segment);
+  for (const pb::Fragment& fragment : source.fragments()) {
+    const std::string& host = shards_.get_cluster().find_depot(fragment.depot())->host();
+    for (Migrator& migrator : migrators_) migrator.is_isolated |= migrator.caller.name == host;
+  }
+
+  EXPECT_LT(run_migration(), 10);
 }
 
 TEST_F(OrderSimulationTest, SlowMigratorDoesNotDelayTheJob) {

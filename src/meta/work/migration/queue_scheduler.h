@@ -26,6 +26,8 @@ class QueueScheduler {
   bool has_local_ranges(std::string_view host) const;
   /// Returns true if only the last few orders of the queue remain to be planned.
   bool is_ending(QueueId id) const;
+  /// Returns true if the queue's last finished copy has failed.
+  bool is_failing(QueueId id) const { return queues_.at(id).failure_count > 0; }
   /// Undoes a plan that no migrator has taken.
   void withdraw_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count);
   void finish_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
