@@ -1,6 +1,6 @@
 # QO3: `incremental-rsync` gave a private file another file's mode and owner
 
-**Found by:** an independent, model-run test. Release cba6541 has it too.
+**Found by:** an independent, model-run test. The program of cba6541 does not have it; `--checksum`, the fix of SU7, added it.
 
 **How it showed:** One of two hard links was replaced by a file with the same bytes and mode 0666. In the copy, both names stayed linked, and the untouched one became 0666 too.
 
