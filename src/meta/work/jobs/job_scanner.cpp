@@ -171,7 +171,11 @@ void JobScanner::send_forwards(JobId id) {
     const auto forward =
         snapshot->load<pb::VisitRequest>(make_work_key(WorkTable::kForwards, {id, head})).value();
     pb::VisitRequest& request = requests[forward.shard()];
-    if (count_inodes(request) + count_inodes(forward) > op::kMaxInodesPerCommand) break;
+    // One forward can exceed this limit, but not that of the visit which stored it.
+    if (count_inodes(request) > 0 &&
+        count_inodes(request) + count_inodes(forward) > op::kMaxInodesPerCommand) {
+      break;
+    }
     request.MergeFrom(forward);
   }
   jobs_.at(id).pending_forward_count = static_cast<int>(requests.size());
