@@ -4,6 +4,7 @@
 #include "meta/server/meta_node.h"
 #include "rpc/channel.h"
 #include "rpc/server.h"
+#include "support/raft_host_cluster.h"
 #include "support/temporary_directory.h"
 #include "support/test_shards.h"
 
@@ -55,7 +56,7 @@ class MetaNodeCluster {
     if (!daemon) throw std::runtime_error(daemon.error().message);
     nodes_[node] = std::move(*daemon);
   }
-  void stop_node(NodeId node) { nodes_.erase(node); }
+  void stop_node(NodeId node) { nodes_.at(node).reset(); }
 
   std::unique_ptr<client::MetaClient> connect_client(rpc::Role role = rpc::Role::kMount) {
     return client::connect_meta_client(seeds_, runtime_, issue_credentials(role)).value();
@@ -76,6 +77,14 @@ class MetaNodeCluster {
     if (!status) return -1;
     return std::ranges::count_if(status->replicas(), [](const pb::NodeStatus::Replica& replica) {
       return replica.last_term() >= 2 && replica.applied_index() == replica.last_index();
+    });
+  }
+
+  /// Without depots there is no witness, so a node that has never heard of a shard's leader waits
+  /// for all of the shard's nodes.
+  bool wait_for_followers(int shard_count) {
+    return std::ranges::all_of(std::array{1, 2, 3}, [&](NodeId node) {
+      return raft::poll_until([&] { return count_following_replicas(node) == shard_count; }, 60s);
     });
   }
 

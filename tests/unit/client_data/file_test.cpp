@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "client/file/read_around.h"
 #include "exnode/space.h"
 #include "file_fixture.h"
 
@@ -424,8 +425,10 @@ TEST_F(FileTest, RandomReadSplitIntoSequentialRequestsPrefetchesNothing) {
   const auto handle = client->open(inode).value();
   write_stream(*handle, generate_bytes(6 * kMiB, 1));
   ASSERT_TRUE(handle->flush({}));
-  for (size_t offset = 2 * kMiB; offset < 3 * kMiB; offset += 128 * kKiB) {
-    EXPECT_EQ(read_range(*handle, offset, 128 * kKiB).size(), 128 * kKiB);
+  // Slow replies to shorter reads would start a read-around.
+  constexpr size_t kReadLength = 2 * ReadAroundPolicy::kMaxReadLength;
+  for (size_t offset = 2 * kMiB; offset < 2 * kMiB + 8 * kReadLength; offset += kReadLength) {
+    EXPECT_EQ(read_range(*handle, offset, kReadLength).size(), kReadLength);
   }
   EXPECT_EQ(cluster.get_depot_total(&FakeDepot::State::read_count), 8);
 }

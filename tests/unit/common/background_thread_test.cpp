@@ -71,10 +71,16 @@ TEST(BackgroundThreadTest, KeepsAMinimumShareBesideABusyForegroundThread) {
         yield_to_foreground();
       }
     });
-    const TimePoint end_time = Clock::now() + 10 * StarvationWatchdog::kPeriod;
-    while (Clock::now() < end_time) record_foreground_activity();
     // The idle class alone would give it 0.3%.
-    EXPECT_GT(get_seconds(background_time), 0.02 * get_seconds(get_thread_cpu_time()));
+    const auto has_share = [&] { return 50 * background_time.load() > get_thread_cpu_time(); };
+    constexpr Duration kDuration = 10 * StarvationWatchdog::kPeriod;
+    const TimePoint end_time = Clock::now() + kDuration;
+    while (Clock::now() < end_time) record_foreground_activity();
+    // On a busy core, both threads have had too few time slices for a verdict by then.
+    while (!has_share()) {
+      ASSERT_LT(get_thread_cpu_time(), kDuration);
+      record_foreground_activity();
+    }
   }).join();
 }
 

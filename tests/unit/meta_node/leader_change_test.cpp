@@ -39,6 +39,7 @@ TEST(LeaderChangeTest, QueuedQueryIsNotAnsweredAfterATransfer) {
   Registry registry = counter::make_registry();
   registry.add_long_query(kBlockingQuery, run_blocking_query);
   MetaNodeCluster cluster(std::move(registry), kShardCount);
+  ASSERT_TRUE(cluster.wait_for_followers(kShardCount));
   cluster.stop_node(3);
   const std::array channels{cluster.open_channel(1), cluster.open_channel(2),
                             cluster.open_channel(3)};

@@ -65,14 +65,10 @@ class CounterCache final : public client::LeaseListener {
 
 class NodeTest : public testing::Test, protected MetaNodeCluster {
  protected:
-  NodeTest() : MetaNodeCluster(counter::make_registry(), 2) {}
+  /// In memory, so that a node's start does not wait for the syncs of a shared disk.
+  NodeTest() : MetaNodeCluster(counter::make_registry(), 2, "/dev/shm") {}
 
-  /// Without depots there is no witness, so a node that has never heard of a shard's leader waits
-  /// for all of the shard's nodes.
-  void SetUp() override {
-    for (const NodeId node : {1, 2, 3})
-      ASSERT_TRUE(wait_until([&] { return count_following_replicas(node) == 2; }));
-  }
+  void SetUp() override { ASSERT_TRUE(wait_for_followers(2)); }
 
   static Result<pb::Inode> increment_counter(MetaClient& client, InodeId inode = kInode,
                                              const client::CallOptions& options = {}) {
@@ -201,9 +197,11 @@ TEST_F(NodeTest, AddsShardWhoseFounderLostItsDisk) {
   ASSERT_TRUE(wait_until([&] { return count_voting_replicas(2) == 3; }));
   ASSERT_EQ(admin->refresh_cluster(10s).value()->get_map().new_shard().nodes(0), 1);
   stop_node(1);
+  // Node 3 must return before node 2 steps down, since an election would need a witness.
+  auto restart = std::async(std::launch::async, [&] { start_node(3); });
   std::filesystem::remove_all(make_config(1).data_dir);
   start_node(1);
-  start_node(3);
+  restart.get();
   ASSERT_TRUE(wait_until([&] { return admin->get_cluster()->get_shard_count() == 3; }));
   EXPECT_EQ(increment_counter(*connect_client(), make_id(2, 1))->size(), 1);
 }
