@@ -22,6 +22,8 @@ constexpr Duration kTickInterval = 50ms;
 constexpr Duration kDepotTickInterval = 250ms;
 constexpr Duration kCloseSessionTimeout = 1s;
 constexpr Duration kReleaseCheckTimeout = 2s;
+/// Bounds the wait for a map from nodes that keep sending other bytes.
+constexpr Duration kMaxConnectDuration = 60s;
 
 /// The state of a client, which callbacks in progress keep alive.
 struct ClientCore final : NodeMonitor::Observer, std::enable_shared_from_this<ClientCore> {
@@ -299,6 +301,20 @@ class RemoteMetaClient final : public MetaClient {
     return core_->monitor.get_last_error();
   }
 
+  /// Returns when a node last accepted or used a connection that is still open.
+  TimePoint get_contact_time() {
+    std::unique_lock lock(context_.mutex);
+    const auto nodes = core_->monitor.list_nodes();
+    lock.unlock();
+    TimePoint contact_time;
+    for (const auto& node : nodes) {
+      const rpc::Activity activity = node->channel->sample_activity();
+      if (activity.connect_time != TimePoint())
+        contact_time = std::max({contact_time, activity.connect_time, activity.contact_time});
+    }
+    return contact_time;
+  }
+
  private:
   /// Spares the shards from waiting for this client's leases and from evicting it.
   void close_sessions() {
@@ -327,10 +343,9 @@ class RemoteMetaClient final : public MetaClient {
 /// Fails if shard 0's leader runs a program from before release 1fbb2f0, which lacks the query and
 /// cannot open format version 3. Fails with kTimeout if no leader answers, so that a daemon
 /// retries.
-Status check_server_release(MetaClient& meta) {
+Status check_server_release(MetaClient& meta, Duration timeout) {
   if (meta.get_cluster()->get_map().format_version() >= 3) return {};
-  const auto reply =
-      meta.call(op::kGetLeaderTime, kRootShard, {}, {.timeout = kReleaseCheckTimeout});
+  const auto reply = meta.call(op::kGetLeaderTime, kRootShard, {}, {.timeout = timeout});
   if (reply) return {};
   const ErrorCode code = reply.error().code;
   if (code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable) {
@@ -363,13 +378,19 @@ Result<std::unique_ptr<MetaClient>> connect_meta_client(
   auto core = std::make_shared<ClientCore>(config.meta_addresses, runtime, credentials, maps);
   core->stored_positions = std::move(stored_positions);
   auto client = std::make_unique<RemoteMetaClient>(std::move(core));
-  if (!maps->wait_for_version(1, Clock::now() + timeout)) {
+  const TimePoint start_time = Clock::now();
+  for (TimePoint deadline = start_time + timeout; !maps->wait_for_version(1, deadline);) {
     const Error cause = client->get_last_error();
+    // Another attempt would repeat the round trips that slow nodes have answered.
+    deadline = std::min(client->get_contact_time() + std::max(timeout, kStartAttemptTimeout),
+                        start_time + kMaxConnectDuration);
+    if (cause.code != ErrorCode::kPermissionDenied && deadline > Clock::now()) continue;
     return make_error(cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kTimeout,
                       "no cluster map from {} within {:.1f} s: {}",
-                      fmt::join(config.meta_addresses, ", "), get_seconds(timeout), cause);
+                      fmt::join(config.meta_addresses, ", "),
+                      get_seconds(Clock::now() - start_time), cause);
   }
-  TRY(check_server_release(*client));
+  TRY(check_server_release(*client, kReleaseCheckTimeout + (Clock::now() - start_time)));
   return client;
 }
 

@@ -13,14 +13,14 @@ namespace exnode::client {
 class MapCache;
 class SeenPositions;
 
-/// Bounds one attempt of a starting daemon, and so the time that it takes to notice SIGTERM.
+/// Bounds a starting daemon's wait for silent nodes, and so its delay in noticing SIGTERM.
 inline constexpr Duration kStartAttemptTimeout = 5s;
 
 /// Creates a client of the cluster at `config.meta_addresses`, and waits up to `timeout` for the
-/// first cluster map; fails with kTimeout, or kPermissionDenied if it was refused. `runtime` must
-/// run until the client is destroyed. Destruction, which must not happen on an I/O thread, fails
-/// pending calls with kCancelled and closes the client's sessions. The client reports
-/// `stored_positions` to each node that it connects to.
+/// first cluster map, or longer while a node answers; fails with kTimeout, or kPermissionDenied if
+/// it was refused. `runtime` must run until the client is destroyed. Destruction, which must not
+/// happen on an I/O thread, fails pending calls with kCancelled and closes the client's sessions.
+/// The client reports `stored_positions` to each node that it connects to.
 Result<std::unique_ptr<MetaClient>> connect_meta_client(
     const DaemonConfig& config, rpc::Runtime& runtime, const rpc::Credentials& credentials,
     Duration timeout = 30s, std::shared_ptr<const SeenPositions> stored_positions = nullptr);
