@@ -2,14 +2,12 @@
 
 import pytest
 
-from support import (TIMEOUT_EXIT_CODE, create_directory_on_shard, known_bug, make_depot_option,
-                     run_workers)
+from support import TIMEOUT_EXIT_CODE, create_directory_on_shard, make_depot_option, run_workers
 
 COMMANDS = ["key rotate --grace-period 0", "project create lab lab", "trash enable lab"]
 
 
 @pytest.mark.scale
-@known_bug("NO9")
 @pytest.mark.hard_timeout(400)
 @pytest.mark.parametrize("stopped_count", [
     pytest.param(2, id="shard_unavailable"), pytest.param(1, id="control_shards_available")])
@@ -25,3 +23,4 @@ def test_commands_time_out(cluster, stopped_count):
         len(COMMANDS))
     assert [command for command, result in zip(COMMANDS, results)
             if result.returncode == TIMEOUT_EXIT_CODE] == []
+    assert [result.returncode for result in results] == [stopped_count - 1] * len(COMMANDS)
