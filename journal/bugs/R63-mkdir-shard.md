@@ -9,7 +9,7 @@ ancestors without a timeout.
 
 **Fix.** A directory stays on its parent's shard if the chosen one has no responsive leader. Ancestors
 on such shards are skipped, and other reads of them time out after 1 s. Until the mount notices an
-outage, it can still choose that shard.
+outage, it can still choose that shard ([J37](J37-mkdir-on-failed-shard.md)).
 
 **Test.** `tests/regressions/names/test_mkdir_during_outage.py`.
 

@@ -408,14 +408,20 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request,
   const LeaseKey entry{request.directory(), request.name()};
   Receipt receipt;
   const TimePoint start_time = Clock::now();
-  auto reply = mutate_entries(op::kCreate, {entry}, request, authorizer, stop_token, receipt);
+  bool is_repetition = false;
+  const Authorizer<pb::CreateRequest> prepare_attempt = [&](pb::CreateRequest& command) {
+    // The chosen shard may not have answered; see op::kAbandonMkdir.
+    if (std::exchange(is_repetition, true)) command.set_target_shard(get_shard(entry.inode));
+    return bind_authorizer(authorizer, command)();
+  };
+  auto reply = mutate_entries(op::kCreate, {entry}, request, prepare_attempt, stop_token, receipt);
   if (!reply) {
     // After EEXIST, the revocation of a cached absence may still be on its way.
     cache_.erase(entry);
     return std::unexpected(std::move(reply.error()));
   }
   cache_.store_entry(entry, reply->inode().id(), *receipt);
-  placement_->record_creation(shard);
+  placement_->record_creation(request.target_shard());
   if (const TimePoint now = Clock::now(); !S_ISDIR(request.mode()))
     placement_->record_latency(shard, now - start_time, now);
   cache_.get_listings().record_addition(entry.inode);

@@ -19,6 +19,7 @@ using Record = pb::NamespaceTransaction;
 /// A lock is normally held for a few log commits, and each attempt takes one. Later attempts wait
 /// for a tick.
 constexpr int kImmediateRetryCount = 32;
+constexpr Duration kMkdirTimeout = 2s;
 
 /// Passes each transaction to the shard of its next stage. It decides nothing and keeps no state of
 /// its own, so a new leader simply repeats the hops after the last one that the coordinator stored.
@@ -45,6 +46,8 @@ class TransactionDriver : public LeaderService {
     Record record;
     int busy_count = 0;
     bool is_confirmed = false;  ///< The last hop on this shard is.
+    /// Applies only to the first hop of a mkdir.
+    TimePoint abandonment_time = TimePoint::max();
   };
 
   /// A search for `moved` among `position` and its ancestors.
@@ -59,6 +62,8 @@ class TransactionDriver : public LeaderService {
     const auto [position, is_new] = transactions_.try_emplace(id, Progress{std::move(record)});
     if (!is_new) return;
     Progress& progress = position->second;
+    if (is_undecided_mkdir(progress.record))
+      progress.abandonment_time = context_.get_time() + kMkdirTimeout;
     if (progress.record.kind() != Record::KIND_RENAME) return advance(progress);
     // No client may still serve the source when another shard shows the target.
     const pb::TransactionEntry& source = progress.record.source();
@@ -140,8 +145,24 @@ class TransactionDriver : public LeaderService {
                ++progress.busy_count <= kImmediateRetryCount) {
       advance(progress);
     } else {
+      if (reply.error().code != ErrorCode::kBusy) propose_abandonment(progress);
       delayed_.push_back(&progress);
     }
+  }
+
+  /// Only a mkdir can use another shard than the one that has not answered.
+  void propose_abandonment(Progress& progress) {
+    if (context_.get_time() < progress.abandonment_time ||
+        get_format_version(*context_.get_snapshot()) < op::kAbandonMkdirFormatVersion) {
+      return;
+    }
+    progress.abandonment_time = TimePoint::max();
+    context_.propose(op::kAbandonMkdir, progress.record, pb::PRIORITY_FOREGROUND,
+                     [this, id = progress.record.id()](const Result<pb::Empty>& reply) {
+                       const auto entry = transactions_.find(id);
+                       if (!reply && entry != transactions_.end())
+                         entry->second.abandonment_time = context_.get_time();
+                     });
   }
 
   LeaderContext& context_;

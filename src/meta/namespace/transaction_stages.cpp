@@ -114,6 +114,12 @@ class StageRunner {
     return flush();
   }
 
+  void unlock_target() {
+    unlock_entry(record_.target());
+    record_.mutable_target()->set_is_locked(false);
+    flush();
+  }
+
  private:
   bool is_local(uint64_t id) const { return get_shard(id) == context_.shard; }
 
@@ -201,8 +207,11 @@ class StageRunner {
       record_.set_min_rename_count(
           std::max(record_.min_rename_count(), get_min_rename_count(context_)));
     entry.set_project(directory->project());
-    if (context_.format_version >= op::kTrashRemovalFormatVersion && record_.has_source())
-      entry.set_directory_version(directory->version());
+    if (context_.format_version >= op::kTrashRemovalFormatVersion) {
+      // A restore needs the version of the directory's last removal; see restores_link_in_place.
+      entry.set_directory_version(record_.has_source() ? directory->version()
+                                                       : directory->last_removal().version());
+    }
     entry.set_is_resolved(true);
     return {};
   }
@@ -376,15 +385,13 @@ class StageRunner {
   }
 
   /// Reverses the decision of a mkdir whose intent has ended, since a reader may have seen its name
-  /// as absent after its mount died. No name has ever led to the new inode.
+  /// as absent after its mount died.
   void abort_late_directory() {
     if (context_.format_version < 4 || !publishes_directory(record_)) return;
     const Status status = check_intent(context_, record_.preconditions().observed_state());
     if (status) return;
     *record_.mutable_error() = rpc::encode_error(status.error());
-    record_.set_is_committed(false);
-    record_.set_discards_inode(true);
-    record_.add_unfinished_shards(get_shard(record_.inode().id()));
+    discard_new_directory(record_);
   }
 
   void finish_shard() {
@@ -601,6 +608,22 @@ bool needs_intent(const Record& transaction, ShardId shard) {
 
 bool is_exchange(const Record& transaction) {
   return (transaction.rename_flags() & RENAME_EXCHANGE) != 0;
+}
+
+bool is_undecided_mkdir(const Record& transaction) {
+  return transaction.kind() == Record::KIND_CREATE && transaction.stage() == Record::STAGE_DECIDE &&
+         transaction.target().is_locked();
+}
+
+void unlock_new_name(CommandContext& context, Record& transaction) {
+  StageRunner(context, transaction, std::nullopt).unlock_target();
+}
+
+void discard_new_directory(Record& transaction) {
+  if (!transaction.is_committed()) return;
+  transaction.set_is_committed(false);
+  transaction.set_discards_inode(true);
+  transaction.add_unfinished_shards(get_shard(transaction.inode().id()));
 }
 
 Result<std::vector<pb::Inode>> run_stages(CommandContext& context, Record& transaction,

@@ -31,6 +31,15 @@ bool needs_intent(const pb::NamespaceTransaction& transaction, ShardId shard);
 
 bool is_exchange(const pb::NamespaceTransaction& transaction);
 
+/// Returns whether the coordinator's record is of a mkdir that op::kAbandonMkdir may still refuse.
+bool is_undecided_mkdir(const pb::NamespaceTransaction& transaction);
+
+/// Unlocks the name of a transaction for which is_undecided_mkdir holds.
+void unlock_new_name(CommandContext& context, pb::NamespaceTransaction& transaction);
+
+/// Reverses the decision of a mkdir, if it has committed. No name has ever led to the new inode.
+void discard_new_directory(pb::NamespaceTransaction& transaction);
+
 /// Runs consecutive stages of `transaction` for as long as this shard can, and locks the local
 /// entries of a transaction that is still undecided. These are all the rules of create, link,
 /// remove and rename, on one shard or several. Returns the other inodes that changed.

@@ -27,6 +27,8 @@ using Record = pb::NamespaceTransaction;
 
 /// Bounds a coordinator's unfinished transactions, and the records it leaves on each participant.
 constexpr uint32_t kMaxSlotCount = 8192;
+/// An abandoned mkdir keeps its slot during an outage, and an older mount repeats it unchanged.
+constexpr uint32_t kMaxAbandonedSlotCount = kMaxSlotCount / 8;
 
 Key make_record_key(const CommandContext& context, const Record& record) {
   const ShardId coordinator = get_shard(record.id());
@@ -281,6 +283,31 @@ bool is_aborted(const pb::NamespaceRepairState& repair, const Record& record) {
          record.id() < repair.first_transaction_ids(coordinator);
 }
 
+/// `record` is its coordinator's. The client of an abandoned mkdir has had its reply.
+bool is_abandoned(const Record& record) {
+  return record.kind() == Record::KIND_CREATE && !record.target().is_locked();
+}
+
+Result<pb::Empty> abandon_mkdir(CommandContext& context, const Record& request) {
+  if (get_shard(request.id()) != context.shard || request.slot() >= kMaxAbandonedSlotCount)
+    return {};
+  const Key key = make_record_key(context, request);
+  auto record = context.store.load<Record>(key);
+  if (!record || record->id() != request.id() || !is_undecided_mkdir(*record) ||
+      has_lost_lock(context, *record)) {
+    return {};
+  }
+  unlock_new_name(context, *record);
+  // Every mount repeats a command after this error.
+  const auto error =
+      make_error(ErrorCode::kOutdatedPermissions, "shard {} of the new directory does not answer",
+                 get_shard(record->inode().id()));
+  *record->mutable_error() = rpc::encode_error(error.error());
+  context.store.store(key, *record);
+  context.complete_reply({record->session(), record->sequence()}, error);
+  return {};
+}
+
 /// Executes each hop of a transaction at most once. A repeated request gets the stored result. A
 /// coordinator reuses a slot only after the transaction in it ended, so a lower ID is a late
 /// request.
@@ -300,6 +327,12 @@ Result<Record> advance_transaction(CommandContext& context,
       repeat_invalidations(context, *stored);
       return std::move(*stored);
     }
+    if (stored->id() == record.id() && get_shard(record.id()) == context.shard &&
+        is_abandoned(*stored)) {
+      record.mutable_target()->set_is_locked(false);
+      *record.mutable_error() = stored->error();
+      discard_new_directory(record);
+    }
   }
   if (context.format_version >= 3 && has_lost_lock(context, record)) {
     if (repair.is_frozen())
@@ -318,6 +351,7 @@ Result<Record> advance_transaction(CommandContext& context,
 
   toggle_slot(context.store, load_slot_bitmap(context.store), record.slot());
   continue_snapshot_drain(context);
+  if (is_abandoned(record)) return record;
   auto reply = make_reply(record, std::move(changed_inodes));
   if (reply && context.format_version >= 3) add_other_shards(record, *reply);
   context.complete_reply(
@@ -354,6 +388,7 @@ std::vector<uint64_t> list_pending_transactions(const Reader& store) {
 
 void abort_transactions(CommandContext& context) {
   for (const Record& record : list_transactions(context.store)) {
+    if (is_abandoned(record)) continue;
     context.complete_reply({record.session(), record.sequence()},
                            make_posix_error(EIO, "a namespace repair has aborted the operation"));
   }
@@ -376,6 +411,7 @@ void register_transactions(Registry& registry) {
   registry.add_command(op::kRemove, remove_file);
   registry.add_command(op::kRename, rename_file, admit_rename);
   registry.add_command(op::kAdvanceTransaction, advance_transaction);
+  registry.add_command(op::kAbandonMkdir, abandon_mkdir);
   registry.add_query(op::kListTransactions, list_transaction_ids);
 }
 

@@ -14,6 +14,11 @@ inline constexpr Operation<pb::AdvanceTransactionRequest, pb::NamespaceTransacti
                          .issues_inode_ids = true,
                          .repeats_invalidations = true,
                          .latency_class = LatencyClass::kForeground}};
+inline constexpr uint32_t kAbandonMkdirFormatVersion = 5;
+/// Refuses a mkdir for which the new directory's shard has not answered, and unlocks its name. The
+/// transaction continues, only to remove the inode.
+inline constexpr Operation<pb::NamespaceTransaction, pb::Empty> kAbandonMkdir{
+    {136, "abandon_mkdir", Kind::kIdempotentCommand, kInternal, kAbandonMkdirFormatVersion}};
 inline constexpr Operation<pb::GetAncestorsRequest, pb::GetAncestorsReply> kGetAncestors{
     {131, "get_ancestors", Kind::kQuery, kMeta | kMount | kAdmin | kRootUser}};
 inline constexpr Operation<pb::DeleteUnlinkedRequest, pb::Empty> kDeleteUnlinked{

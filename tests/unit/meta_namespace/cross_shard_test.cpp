@@ -25,6 +25,12 @@ class CrossShardTest : public NamespaceFixture {
     };
   }
 
+  void abandon_mkdir(InodeId parent) {
+    start(op::kCreate, parent, make_create_request(parent, "name", S_IFDIR, 1));
+    ASSERT_TRUE(shards.run_until([&] { return !outcomes.empty(); }));
+    EXPECT_THAT(std::exchange(outcomes, {}), UnorderedElementsAre(kAbandonedOutcome));
+  }
+
   void finish_all() {
     shards.call_filter = nullptr;
     ASSERT_TRUE(shards.run_until([&] { return !has_pending_transactions(); }));
@@ -91,6 +97,33 @@ TEST_F(CrossShardTest, MkdirAndFileRenameVisitOneOtherShardOnce) {
   create_file(kRootInode, "file");
   EXPECT_EQ(rename(kRootInode, "file", directory, "file"), 0);
   EXPECT_EQ(call_count, 2);
+}
+
+TEST_F(CrossShardTest, MkdirIsAbandonedIfItsShardDoesNotAnswer) {
+  using enum TestShards::Delivery;
+  for (const auto delivery : {kDropRequest, kDropReply}) {
+    for (const bool restarts_leader : {false, true}) {
+      const InodeId parent = create_directory(kRootInode, "parent", 0);
+      shards.call_filter = [=](auto&&...) { return delivery; };
+      abandon_mkdir(parent);
+      const InodeId directory = create_directory(parent, "name", 0);
+      if (restarts_leader) shards.restart_leader(0);
+      finish_all();
+      EXPECT_EQ(look_up(parent, "name"), directory);
+      EXPECT_THAT(find_errors(), IsEmpty());
+      EXPECT_EQ(remove(parent, "name", true), 0);
+      ASSERT_EQ(remove(kRootInode, "parent", true), 0);
+    }
+  }
+}
+
+TEST_F(CrossShardTest, AbandonedMkdirOutlastsItsParent) {
+  const InodeId parent = create_directory(kRootInode, "parent", 0);
+  isolate_shard(1);
+  abandon_mkdir(parent);
+  ASSERT_EQ(remove(kRootInode, "parent", true), 0);
+  finish_all();
+  EXPECT_THAT(find_errors(), IsEmpty());
 }
 
 TEST_F(CrossShardTest, LateRequestCannotReviveRefusedRmdir) {

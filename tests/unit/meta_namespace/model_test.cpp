@@ -133,11 +133,16 @@ class ModelTest : public NamespaceFixture, public testing::WithParamInterface<in
   void start(Operation& operation) {
     const auto& [kind, directory, name, other, target_name, flags, outcome, created] = operation;
     const auto send = [&](const auto& descriptor, const auto& request) {
-      shards.call_async(descriptor, get_shard(operation.directory), request,
-                        get_caller(operation.directory), [&](Result<pb::MutationReply> reply) {
-                          operation.outcome = get_outcome(reply);
-                          if (reply) operation.created = reply->inode().id();
-                        });
+      shards.call_async(
+          descriptor, get_shard(operation.directory), request, get_caller(operation.directory),
+          [&](Result<pb::MutationReply> reply) {
+            operation.outcome = get_outcome(reply);
+            // A mount repeats an abandoned mkdir.
+            if (operation.outcome == kAbandonedOutcome && operation.kind == Operation::kMkdir) {
+              operation.outcome = kBusyOutcome;
+            }
+            if (reply) operation.created = reply->inode().id();
+          });
     };
     if (kind == Operation::kLink) return send(op::kLink, make_link_request(directory, name, other));
     if (kind == Operation::kRename) {

@@ -23,6 +23,7 @@ int get_outcome(const Result<Reply>& result) {
   return error.code == ErrorCode::kPosix ? error.posix_errno : -static_cast<int>(error.code);
 }
 inline constexpr int kBusyOutcome = -static_cast<int>(ErrorCode::kBusy);
+inline constexpr int kAbandonedOutcome = -static_cast<int>(ErrorCode::kOutdatedPermissions);
 
 inline pb::CreateRequest make_create_request(InodeId directory, const std::string& name,
                                              uint32_t mode, ShardId target_shard = 0) {

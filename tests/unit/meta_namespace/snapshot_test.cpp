@@ -403,6 +403,7 @@ TEST_F(SnapshotTest, KeepsATransactionFromAfterOneCutOutOfALaterCut) {
 }
 
 TEST_F(SnapshotTest, WaitsForASlowTransactionWithoutDelayingOthers) {
+  create(kRootInode, "source", S_IFDIR, 1);
   const TimePoint start_time = shards.get_time();
   int drain_count = 0;
   shards.call_filter = [&](const op::Descriptor& operation, ShardId, ShardId target) {
@@ -411,7 +412,12 @@ TEST_F(SnapshotTest, WaitsForASlowTransactionWithoutDelayingOthers) {
     return operation.id == op::kAdvanceTransaction.id ? TestShards::Delivery::kDropRequest
                                                       : TestShards::Delivery::kDeliver;
   };
-  start_transaction();
+  // A slow mkdir would be abandoned.
+  shards.call_async(op::kRename, 0,
+                    make_rename_request(kRootInode, "source", kRootInode, "directory"),
+                    {shards.open_session(0, /*is_mount=*/false)}, [](const auto&) {});
+  shards.run_until_idle();
+  ASSERT_FALSE(list_transactions(shards.get_store(0)).empty());
   const auto snapshot = create_snapshot("name");
   ASSERT_TRUE(snapshot) << snapshot.error().message;
   EXPECT_EQ(drain_count, 1);

@@ -136,6 +136,7 @@ class ChangingTree : public ProjectCluster {
     shards.call_filter = nullptr;
     ASSERT_TRUE(shards.run_until([&] { return !has_pending_transactions(); }));
     wait_for_assignment();
+    shards.advance_time(10s);  // Until the inodes of abandoned mkdirs are deleted.
     const ProjectId project = get_state().last_project_id();
     ASSERT_NE(project, 0);
     EXPECT_EQ(check_tree(root, project), get_usage(project).inodes());
