@@ -35,5 +35,4 @@ At a load average of 130 to 180, 100,000 files took 2.1 s to list, 25.7 s to res
 ## What remains
 
 - A listing reads all of the caller's entries. Root at a large site needs an index by directory.
-- `trash disable` is permanent for its directory: no command returns it to its parent's period.
 - A removal reads each ancestor's record. One that other mounts keep changing has no lease, and costs a call each time. A lease on only the parent link and the period would avoid that.

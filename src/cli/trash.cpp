@@ -24,7 +24,7 @@ struct TrashOptions {
   bool is_json = false;
 };
 
-Status configure_trash(const TrashOptions& options, std::optional<Duration> new_period) {
+Status configure_trash(const TrashOptions& options, std::optional<uint64_t> new_period_ms) {
   auto client = TRY(mount::ControlClient::connect(options.path));
   std::filesystem::path directory = std::filesystem::canonical(options.path);
   if (!is_directory(directory)) {
@@ -33,9 +33,9 @@ Status configure_trash(const TrashOptions& options, std::optional<Duration> new_
   }
   pb::ControlRequest request;
   auto& configure = *request.mutable_trash()->mutable_configure();
-  configure.set_directory(
-      TRY(new_period ? client.resolve_writable_inode(directory) : client.resolve_inode(directory)));
-  if (new_period) configure.set_new_period_ms(*new_period / 1ms);
+  configure.set_directory(TRY(new_period_ms ? client.resolve_writable_inode(directory)
+                                            : client.resolve_inode(directory)));
+  if (new_period_ms) configure.set_new_period_ms(*new_period_ms);
   const auto reply = TRY(client.send<pb::TrashPeriod>(request));
   const Duration period = std::chrono::milliseconds(reply.period_ms());
   for (uint32_t count = 0;
@@ -58,7 +58,7 @@ Status enable_trash(const TrashOptions& options) {
                       format_duration(options.period), format_duration(op::kMinTrashPeriod),
                       format_duration(op::kMaxTrashPeriod));
   }
-  return configure_trash(options, options.period);
+  return configure_trash(options, options.period / 1ms);
 }
 
 Result<std::optional<uint32_t>> resolve_user(const TrashOptions& options, MountPath& path) {
@@ -221,7 +221,10 @@ void add_trash_command(CLI::App& app) {
   add_duration_option(enable, "--keep", options->period, "How long to keep them");
   set_action(enable, [options] { return enable_trash(*options); });
   set_action(add_setting("disable", "Keep no further files below DIR; existing entries stay"),
-             [options] { return configure_trash(*options, 0s); });
+             [options] { return configure_trash(*options, 0); });
+  set_action(
+      add_setting("reset", "Undo `enable` or `disable`, so that the parent's period applies"),
+      [options] { return configure_trash(*options, op::kInheritedTrashPeriodMs); });
   set_action(add_setting("show", "Show how long removed files are kept in DIR"),
              [options] { return configure_trash(*options, std::nullopt); });
 

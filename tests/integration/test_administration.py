@@ -108,7 +108,8 @@ def create_foreign_directory(path, mode):
 def test_root_needs_cap_fowner_for_the_trash_of_other_users(small_cluster):
     root = small_cluster.mounts[0]
     directory = create_foreign_directory(root / "foreign", 0o755)
-    for arguments in "trash enable foreign --keep 1h", "trash disable foreign":
+    for arguments in ("trash enable foreign --keep 1h", "trash disable foreign",
+                      "trash reset foreign"):
         check_result(small_cluster, WITHOUT_CAPABILITIES, arguments, "cap_fowner")
         check_result(small_cluster, WITH_FOWNER, arguments)
     check_result(small_cluster, WITH_FOWNER, "trash enable foreign --keep 1h")

@@ -87,6 +87,20 @@ def test_restore_of_one_file_brings_back_only_its_directories(directory):
     assert describe_tree(directory / "tree") == expected
 
 
+def test_reset_returns_to_the_parent_period(directories):
+    home, scratch = directories[0], directories[0] / "scratch"
+    scratch.mkdir()
+    run_exnode("trash", "enable", home, "--keep", "2d")
+    run_exnode("trash", "disable", scratch)
+    (directories[1] / "scratch/deleted").touch()
+    (directories[1] / "scratch/deleted").unlink()
+    assert run_exnode_json("trash", "reset", scratch) == {
+        "keep_seconds": 2 * 86400, "directory": str(home)}
+    (directories[1] / "scratch/kept").touch()
+    (directories[1] / "scratch/kept").unlink()
+    assert list_trash(home) == ["scratch/kept"]
+
+
 def test_period_follows_moves_and_the_nearest_setting(directories):
     home, outside = directories[0] / "parent/home", directories[0] / "outside"
     for path in (home / "scratch", home / "leaving", outside / "arriving/inner"):

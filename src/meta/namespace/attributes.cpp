@@ -44,6 +44,11 @@ Status apply_flags_and_trash_period(const CommandContext& context,
   if (!request.has_trash_period_ms()) return {};
   TRY(check_inode_flags(inode));
   if (!S_ISDIR(inode.mode())) return make_posix_error(ENOTDIR);
+  if (request.trash_period_ms() == op::kInheritedTrashPeriodMs &&
+      context.format_version >= op::kInheritedTrashPeriodFormatVersion) {
+    inode.clear_trash_period_ms();
+    return {};
+  }
   if (std::cmp_greater(request.trash_period_ms(), op::kMaxTrashPeriod / 1ms)) {
     return make_error(ErrorCode::kInvalidArgument, "trash_period_ms is {}; the limit is {}",
                       request.trash_period_ms(), op::kMaxTrashPeriod / 1ms);

@@ -116,6 +116,8 @@ RequestRules get_request_rules(const pb::ControlRequest& control) {
   if (const pb::TrashControl& trash = control.trash(); control.has_trash()) {
     if (!trash.has_restore() && !trash.configure().has_new_period_ms())
       return {.call_count = 1, .shard = trash.list().shard(), .reads_live_files = true};
+    if (trash.configure().new_period_ms() == op::kInheritedTrashPeriodMs)
+      return {"`trash reset`", op::kInheritedTrashPeriodFormatVersion, true, CallClass::kChange, 1};
     return {"the trash", op::kTrashFormatVersion, true, CallClass::kChange,
             std::clamp(trash.restore().entries_size(), 1, op::kMaxTrashBatch)};
   }

@@ -40,7 +40,8 @@ Status set_period(Request& request, InodeId directory, uint64_t period_ms) {
   };
   PermissionCheck first_check(request, pb::Preconditions{});
   TRY(check_change(first_check, {}));
-  if (period_ms != 0) TRY(mount.trash_periods.start_trash(request.get_stop_token()));
+  if (period_ms != 0 && period_ms != op::kInheritedTrashPeriodMs)
+    TRY(mount.trash_periods.start_trash(request.get_stop_token()));
   pb::SetAttributesRequest change;
   change.set_inode(directory);
   change.set_trash_period_ms(period_ms);

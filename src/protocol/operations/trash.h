@@ -10,8 +10,13 @@ namespace exnode::op {
 inline constexpr uint32_t kTrashFormatVersion = 4;
 /// Entries record their removal, and follow the owner of their inode.
 inline constexpr uint32_t kTrashRemovalFormatVersion = 5;
+/// The namespace repair repeats kStartTrash.
+inline constexpr uint32_t kTrashRepairFormatVersion = 5;
 inline constexpr Duration kMinTrashPeriod = 1s;
 inline constexpr Duration kMaxTrashPeriod = std::chrono::days(3650);
+/// In place of a new period, removes the directory's own, so that its parent's applies.
+inline constexpr uint64_t kInheritedTrashPeriodMs = UINT64_MAX;
+inline constexpr uint32_t kInheritedTrashPeriodFormatVersion = 5;
 /// Begins the name of a copy that is still being written. The trash does not keep such a name, and
 /// from kPartialCopyFormatVersion an append-only directory may lose it.
 inline constexpr std::string_view kPartialCopyPrefix = ".exnode-partial-";
@@ -21,9 +26,10 @@ inline constexpr int kMaxTrashBatch = 128;
 
 /// Must reach every shard before the first directory gets a trash period.
 inline constexpr Operation<pb::Empty, pb::Empty> kStartTrash{
-    {1350, "start_trash", Kind::kIdempotentCommand, kMount, kTrashFormatVersion}, kCacheNeutral};
+    {1350, "start_trash", Kind::kIdempotentCommand, kMount | kMeta, kTrashFormatVersion},
+    kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::TrashState> kGetTrashState{
-    {1351, "get_trash_state", Kind::kQuery, kMount}};
+    {1351, "get_trash_state", Kind::kQuery, kMount | kMeta}};
 inline constexpr Operation<pb::ListTrashRequest, pb::ListTrashReply> kListTrash{
     {1352, "list_trash", Kind::kQuery, kUser}, {.latency_class = LatencyClass::kIgnored}};
 /// Erases the entries that the caller owns. A key without an entry is ignored.
