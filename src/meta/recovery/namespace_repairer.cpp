@@ -23,6 +23,7 @@
 #include "meta/snapshots/snapshot_catalog.h"
 #include "protocol/operations/namespace_repair.h"
 #include "protocol/operations/quota.h"
+#include "protocol/operations/trash.h"
 
 namespace exnode::meta {
 namespace {
@@ -129,6 +130,7 @@ class RepairRun {
       const Request request = TRY(compare_snapshots(client_, options_, may_shards_return_));
       TRY(run_step(kRootShard, Request::STEP_CHECK_SNAPSHOTS, request));
     }
+    TRY(restart_trash());
     // This comes last, so that the locks still hide half-applied transactions after a cancellation.
     for (const InodeId directory : locked_directories_)
       TRY(change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {directory}));
@@ -150,6 +152,21 @@ class RepairRun {
 
   Status run_step_on_all_shards(Request::Step step, const Request& request) {
     for (ShardId shard = 0; shard < shard_count_; ++shard) TRY(run_step(shard, step, request));
+    return {};
+  }
+
+  /// A shard that has lost `start_trash` would accept removals without their period.
+  Status restart_trash() {
+    if (client_.get_cluster()->get_map().format_version() < op::kTrashRepairFormatVersion)
+      return {};
+    std::vector<ShardId> unstarted_shards;
+    for (ShardId shard = 0; shard < shard_count_; ++shard) {
+      if (TRY(client_.call(op::kGetTrashState, shard, {}, options_)).time_ns() == 0)
+        unstarted_shards.push_back(shard);
+    }
+    if (unstarted_shards.size() == shard_count_) return {};
+    for (const ShardId shard : unstarted_shards)
+      TRY(client_.call(op::kStartTrash, shard, {}, options_));
     return {};
   }
 
