@@ -6,6 +6,7 @@
 #include <map>
 
 #include "client/fsck/namespace_scanner.h"
+#include "exnode/link_names.h"
 #include "protocol/operations/project.h"
 
 namespace exnode::meta {
@@ -66,6 +67,13 @@ class ProjectRepair {
     return project;
   }
 
+  std::optional<ProjectId> find_file_project(pb::Inode file) {
+    select_existing_name(file);
+    if (!file.is_link_name_removed()) return find_project(file.link_directory());
+    // No remaining name is recorded. Shard 0 may reuse the ID of a project that it does not list.
+    return 0;
+  }
+
   Status check_inode(const pb::Inode& inode) {
     const bool is_directory = S_ISDIR(inode.mode());
     const ShardId shard = get_shard(inode.id());
@@ -75,7 +83,7 @@ class ProjectRepair {
     if (inode.link_count() == 0 || shard >= assignment_numbers_.size() ||
         (may_have_other_name && roots_.contains(inode.project())))
       return {};
-    const auto project = find_project(is_directory ? inode.id() : inode.link_directory());
+    const auto project = is_directory ? find_project(inode.id()) : find_file_project(inode);
     if (!project || *project == inode.project()) return {};
     Request& request = requests_[{shard, *project}];
     request.add_inodes(inode.id());
