@@ -121,8 +121,15 @@ Result<std::optional<pb::TrashEntry>> find_restored_entry(
 bool restores_link_in_place(const CommandContext& context,
                             const pb::NamespaceTransaction& transaction,
                             const pb::TrashEntry& entry, const pb::Inode& inode) {
-  return context.format_version >= op::kTrashRemovalFormatVersion && inode.link_count() != 0 &&
-         entry.directory() == transaction.target().directory();
+  const pb::TransactionEntry& target = transaction.target();
+  if (context.format_version < op::kTrashRemovalFormatVersion || inode.link_count() == 0 ||
+      entry.directory() != target.directory()) {
+    return false;
+  }
+  // A directory that was removed after the entry may have been restored into another project.
+  const bool has_stayed =
+      entry.directory_version() != 0 && entry.directory_version() >= target.directory_version();
+  return target.project() == 0 || (has_stayed && inode.project() != 0);
 }
 
 Status check_trash_entry_count(CommandContext& context, const pb::Inode& inode) {
