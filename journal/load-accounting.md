@@ -74,6 +74,6 @@ These agree with the idle runs, but are too noisy to confirm 5% by themselves.
 
 - Small writes cost 4.6%, close to the target of 5%. The rows of one thread and of reads need more pairs to resolve 5%.
 - A load that starts on many mounts at once exceeds its limit until their next reports.
-- Page write-back of shared mappings carries no user, so it counts as root's and is not limited.
+- Page write-back of shared mappings is [limited only in part](bugs/PM4-limited-lock-holders.md).
 - The dashboard's queries run against a real Prometheus in `tests/integration/test_load.py`. It has not been loaded into Grafana.
 - 2,000 mounts were tested only as reports to the leader's table, in a unit test.

@@ -17,5 +17,7 @@ The revocation completes with the entry's timeout, as it did while the notificat
 **Remaining.** A local change in the directory still waits for the lock, with later lookups behind it, and so does a notification in the lookup's first 0.5 s. A LOOKUP
 that answered without the inode's shard would avoid all of these, but would give the kernel a false size and owner.
 
-For the same reason, a limited user's creates still delay others' lookups in that directory (NL3): the delay precedes a request that holds the lock exclusively. Without that
-delay, a user who only creates files would have no limit.
+The local change sends no request before it waits for the lock that would tell it from a lookup, and a waiting writer blocks later readers of an `rw_semaphore`. So the lookup would have to release the lock,
+which only its reply does. An `ESTALE` makes the kernel repeat the call only once.
+
+NL3, a limited user's creates, is [fixed](PM4-limited-lock-holders.md).

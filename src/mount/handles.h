@@ -134,6 +134,7 @@ class HandleTable {
   struct Opening {
     pid_t thread = 0;
     bool has_pending_loss = false;
+    uid_t user = 0;
   };
   /// Includes the initialized `file` in list_openings until remove_opening.
   void add_opening(const OpenFile& file) {
@@ -154,7 +155,7 @@ class HandleTable {
     for (auto entry = files_.lower_bound({inode, nullptr});
          entry != files_.end() && entry->first == inode; ++entry) {
       const OpenFile& file = *entry->second;
-      openings.push_back({file.opening_thread, file.contents->has_pending_loss()});
+      openings.push_back({file.opening_thread, file.contents->has_pending_loss(), file.user});
     }
     return openings;
   }

@@ -17,6 +17,7 @@
 #include "mount/fuse/fuse_channel.h"
 #include "mount/fuse/namespace_pin.h"
 #include "mount/fuse/worker_pool.h"
+#include "mount/load/lock_holder_delays.h"
 #include "mount/request.h"
 #include "protocol/operations/snapshots.h"
 
@@ -132,10 +133,13 @@ class Mount final : public Daemon {
   Status start(std::string_view version, const std::string& snapshot_name) {
     runtime_.enable_polling();
     TRY(prepare_mount_point(config_.mount_point));
+    const TimePoint start_time = Clock::now();
     meta_ = TRY(
         client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
-    TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
-    if (!snapshot_name.empty()) TRY(select_snapshot(snapshot_name));
+    // The connection has taken more round trips than either of these calls does.
+    const Duration call_timeout = client::kStartAttemptTimeout + (Clock::now() - start_time);
+    TRY(meta_->refresh_cluster(call_timeout));  // Requires a majority.
+    if (!snapshot_name.empty()) TRY(select_snapshot(snapshot_name, call_timeout));
     latency_reporter_.emplace(*meta_, runtime_);
     mount_namespace_ = TRY(pin_mount_namespace());
     const Result<BlockDeviceMount> block_device = BlockDeviceMount::prepare();
@@ -161,8 +165,9 @@ class Mount final : public Daemon {
                         config_.mount_point.native());
     }
     TRY(install_channel(session_.get()));
+    lock_holder_delays_.emplace(*state_);
     load_monitor_.emplace(*meta_, runtime_, version, config_.mount_point,
-                          std::bind_front(&Mount::keep_delayed_inode, this));
+                          std::bind_front(&Mount::prepare_delay, this));
     workers_ = std::make_unique<FuseWorkerPool>(session_.get(), *load_monitor_, [] {
       spdlog::info("the file system was unmounted");
       kill(getpid(), SIGTERM);
@@ -202,15 +207,19 @@ class Mount final : public Daemon {
   }
 
  private:
-  Status select_snapshot(const std::string& name) {
+  Status select_snapshot(const std::string& name, Duration timeout) {
     op::Operation list_snapshots = op::kListSnapshots;
     list_snapshots.properties.session_use = op::SessionUse::kNever;
-    const auto catalog =
-        TRY(meta_->call(list_snapshots, kRootShard, {}, {.timeout = client::kStartAttemptTimeout}));
+    const auto catalog = TRY(meta_->call(list_snapshots, kRootShard, {}, {.timeout = timeout}));
     const uint64_t snapshot = TRY(client::find_snapshot(catalog, name)).id();
     live_meta_ = std::move(meta_);
     meta_ = client::create_snapshot_client(*live_meta_, snapshot);
     return {};
+  }
+
+  /// Returns false if the request must not wait.
+  bool prepare_delay(const Call& call, NodeId node, Duration delay) {
+    return lock_holder_delays_->may_delay(call, node) && keep_delayed_inode(call, node, delay);
   }
 
   /// A call that has looked a file up must still find it after the delays of its later requests.
@@ -259,6 +268,7 @@ class Mount final : public Daemon {
   std::unique_ptr<client::MetaClient> live_meta_;  ///< Set only if `meta_` reads a snapshot.
   std::unique_ptr<client::MetaClient> meta_;
   std::optional<client::LatencyReporter> latency_reporter_;
+  std::optional<LockHolderDelays> lock_holder_delays_;
   std::optional<LoadMonitor> load_monitor_;
   FileDescriptor mount_namespace_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};

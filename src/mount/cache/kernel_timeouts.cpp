@@ -1,5 +1,7 @@
 #include "mount/cache/kernel_timeouts.h"
 
+#include <sys/stat.h>
+
 namespace exnode::mount {
 namespace {
 
@@ -48,6 +50,10 @@ KernelTimeouts::CrossShardRename::~CrossShardRename() {
 }
 
 Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
+  if (S_ISDIR(record.mode()) &&
+      Clock::now() < search_checks_until_[record.id() % search_checks_until_.size()].load()) {
+    return 0s;
+  }
   const LeaseKey key{record.id()};
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
@@ -84,6 +90,10 @@ void KernelTimeouts::mark_shared(InodeId directory) {
 
 bool KernelTimeouts::is_shared(InodeId directory) const {
   return Clock::now() < shared_until_[directory % shared_until_.size()].load();
+}
+
+void KernelTimeouts::require_search_checks(InodeId directory) {
+  search_checks_until_[directory % search_checks_until_.size()] = Clock::now() + kSearchCheckPeriod;
 }
 
 void KernelTimeouts::suspend_grants() { suspended_until_ = Clock::now() + kSuspensionPeriod; }

@@ -56,6 +56,8 @@ class KernelTimeouts {
     std::array<LeaseKey, 2> keys_;
   };
 
+  static constexpr Duration kSearchCheckPeriod = 10s;
+
   explicit KernelTimeouts(client::MetadataCache& cache) : cache_(cache) {}
 
   /// Returns zero unless `record` is the cached version.
@@ -71,6 +73,9 @@ class KernelTimeouts {
   /// Two mounts that change one directory would otherwise each wait for the other's timeouts.
   void mark_shared(InodeId directory);
   bool is_shared(InodeId directory) const;
+  /// For kSearchCheckPeriod, the attributes of `directory` get no timeout, so that each search of
+  /// it begins with a GETATTR.
+  void require_search_checks(InodeId directory);
   /// Grants nothing for a while, so that all timeouts have run out at a planned change of leader.
   void suspend_grants();
   /// Gives no entry a timeout from now on.
@@ -131,6 +136,7 @@ class KernelTimeouts {
   std::array<Stripe, 32> stripes_;
   /// By directory hash; a collision costs only cache hits.
   std::array<std::atomic<TimePoint>, 1021> shared_until_;
+  std::array<std::atomic<TimePoint>, 1021> search_checks_until_;  ///< Likewise.
   std::atomic<TimePoint> suspended_until_;
   std::atomic<bool> grants_entries_ = true;
 };

@@ -84,6 +84,12 @@ std::vector<LeaseKey> RecentLookups::list_names(pid_t thread, InodeId inode, Tim
   return entries;
 }
 
+TimePoint RecentLookups::get_last_name_time(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  const auto* names = names_.find(inode);
+  return names == nullptr || names->empty() ? TimePoint() : names->back().time;
+}
+
 std::optional<LeaseKey> RecentLookups::find_last_lookup(pid_t thread, InodeId inode) {
   const std::lock_guard lock(mutex_);
   const ThreadState& state = get_thread_state(thread);

@@ -32,6 +32,8 @@ class RecentLookups {
 
   /// Returns the names of `inode` that `thread` may hold at `time`.
   std::vector<LeaseKey> list_names(pid_t thread, InodeId inode, TimePoint time);
+  /// Returns when the kernel last received a name of `inode`, or the epoch.
+  TimePoint get_last_name_time(InodeId inode);
   /// Returns the entry of the last LOOKUP by `thread`, if that has found `inode`.
   std::optional<LeaseKey> find_last_lookup(pid_t thread, InodeId inode);
 

@@ -386,6 +386,11 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
                     fuse_file_info* info) {
   auto& file = get_handle<OpenFile>(info);
   if (info->writepage) {
+    // The kernel sends these as root, through any handle that has mapped the file.
+    if (std::ranges::all_of(request.mount.handles.list_openings(inode),
+                            [&](const auto& opening) { return opening.user == file.user; })) {
+      LoadMonitor::CallScope::charge_write_back(file.user);
+    }
     if (!refuse_stores(request.mount, inode)) TRY(write_pages(request, file, offset, {data, size}));
   } else {
     file.appends.record_flags(info->flags);

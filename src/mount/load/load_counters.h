@@ -21,6 +21,7 @@ struct Call {
   bool exceeds_operation_limit = false;
   bool exceeds_byte_limit = false;
   uint64_t copied_byte_count = 0;  ///< Counts as read and as written.
+  uint32_t opcode = 0;             ///< 0 for a call of a control request.
 };
 
 /// Counts the calls since the last report, by thread, in bounded memory. Thread-safe; threads with

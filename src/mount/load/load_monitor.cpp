@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxJobIdLength = 32;
 /// The size of a READ or WRITE. A longer copy could exceed what the longest delay pays for.
 constexpr uint64_t kMaxLimitedCopyLength = uint64_t{1} << 20;
+constexpr Duration kMaxWriteBackDebt = 10s;
 constexpr Duration kReportTimeout = op::kLoadReportInterval;
 
 uint64_t get_requested_bytes(const fuse_in_header& header) {
@@ -55,6 +56,7 @@ LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& he
   if (!call_class) return;
   start_time_ = Clock::now();
   Call& call = call_.emplace(Call{*call_class, user_, thread_, get_requested_bytes(header)});
+  call.opcode = header.opcode;
   if (monitor.counters_.add_thread(call.user, call.thread))
     monitor.look_up_job(call.user, call.thread);
   // Other users may be waiting for the lock that such a call releases.
@@ -64,8 +66,8 @@ LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& he
     admitted_copy_length_ = std::min(copy.len, kMaxLimitedCopyLength);
   }
   is_direct_transfer_ = thread_ != 0 && is_direct_transfer(header);
-  // A copied byte is read and written.
-  admit_call(call, call.byte_count + 2 * admitted_copy_length_);
+  // A copied byte is read and written. One byte makes an msync wait for its write-back's tokens.
+  admit_call(call, header.opcode == FUSE_FSYNC ? 1 : call.byte_count + 2 * admitted_copy_length_);
 }
 
 void LoadMonitor::CallScope::admit_call(Call& call, uint64_t byte_count) {
@@ -123,6 +125,16 @@ size_t LoadMonitor::CallScope::limit_copy_length(size_t length) {
 
 void LoadMonitor::CallScope::record_copied_bytes(size_t byte_count) {
   if (current_ != nullptr && current_->call_) current_->call_->copied_byte_count = byte_count;
+}
+
+void LoadMonitor::CallScope::charge_write_back(uid_t user) {
+  if (current_ == nullptr || !current_->call_) return;
+  Call& call = *current_->call_;
+  call.user = user;
+  const auto delay = current_->monitor_.throttle_->acquire_tokens(user, call.byte_count,
+                                                                  Clock::now(), kMaxWriteBackDebt);
+  call.exceeds_operation_limit = delay.for_operations > Duration::zero();
+  call.exceeds_byte_limit = delay.for_bytes > Duration::zero();
 }
 
 void LoadMonitor::CallScope::add_control_call(CallClass call_class, uint64_t byte_count) {

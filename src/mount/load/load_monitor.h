@@ -29,6 +29,9 @@ class LoadMonitor {
     /// Returns the process that sent this thread's WRITE if a limit has delayed that, and else 0.
     static pid_t get_delayed_process() { return current_ != nullptr ? current_->process_ : 0; }
     static void record_copied_bytes(size_t byte_count);
+    /// Counts this thread's write-back of mapped pages toward `user` and that user's limit. Other
+    /// mounts may be waiting for it, so the user's next transfers and syncs are delayed instead.
+    static void charge_write_back(uid_t user);
     /// Counts a call that this thread's control request makes, and waits while its caller is over
     /// a limit.
     static void add_control_call(CallClass call_class, uint64_t byte_count);

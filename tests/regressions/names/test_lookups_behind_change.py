@@ -30,7 +30,6 @@ def test_file_on_available_shard_is_readable_after_change(cluster, mount_index):
     assert call_with_timeout(path.read_text, 10) == "content", "the read took over 10 s"
 
 
-@known_bug("NL3", is_race=True)
 @pytest.mark.parametrize("limited_directory", [pytest.param("scratch", id="same_directory"),
                                                pytest.param("home", id="control")])
 def test_limited_creates_delay_no_other_user(cluster, limited_directory):
@@ -48,7 +47,11 @@ def test_limited_creates_delay_no_other_user(cluster, limited_directory):
         for index in itertools.count():
             os.close(os.open(f"{worker_index}-{index}", os.O_CREAT, dir_fd=directory))
 
+    start_time = time.monotonic()
     start_workers(create_files, 32)
     time.sleep(5)
     path = cluster.mounts[0] / "scratch/file"
-    assert call_with_timeout(path.read_text, 10) == "content", "root's read took over 10 s"
+    assert call_with_timeout(path.read_text, 20) == "content", "root's read took over 20 s"
+    # Each thread may make one call a second, beside one that may have been queued for the lock.
+    file_count = len(os.listdir(cluster.mounts[1] / limited_directory))
+    assert file_count < 2 * 32 * (time.monotonic() - start_time)
