@@ -13,4 +13,10 @@ does not help across mounts. Halving any batch by offset would reorder random wr
 
 **Test.** `test_writers_whose_unsaved_bytes_exceed_the_tier_succeed`, and `ShortageTest`.
 
-**Remains.** Appends, random writes and coded policies still need up to 16 MiB for each waiting file. `docs/rules.md` says so.
+**J35.** Appends, random writes and coded policies still needed up to 16 MiB for each waiting file, and an independent, model-run test got `ENOSPC` with eight appenders on a tier of
+56 MiB. All are now split in the order of their writes. A split is allowed only where no later write overlaps an earlier one, since the batch has only the last value of each byte. So
+each part leaves the file in a state that it had after some write. `test_watermark_appends.py` and `WriteBatchTest` show it.
+
+**Cost.** During a shortage, a coded file stages up to a third of its bytes. An append batch has 16 more bytes for each 64 KiB.
+
+**Remains.** One append is atomic, and writes that overlap each other commit together, so either can need up to 16 MiB. `docs/rules.md` says so.

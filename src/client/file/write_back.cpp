@@ -34,6 +34,8 @@ constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
 /// A shortage of space ends once no upload has waited for an eviction for this long.
 constexpr Duration kShortageDuration = 10s;
 constexpr uint64_t kShortageBatchBytes = kMiB;
+/// The bytes of a batch's incomplete stripe are staged, so with this many at most a third is.
+constexpr uint64_t kShortageStripeCount = 2;
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
   if (batch.get_conditions().keeps_size || batch.is_exclusive()) return size;
@@ -226,10 +228,12 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
 }
 
 void WriteBack::shorten_batch(ClosedBatch& batch) {
-  // The bytes of an incomplete stripe would be staged.
-  if (batch.quota_error || batch.writes->is_exclusive() || find_coded_policy()) return;
-  if (const auto length = batch.writes->find_write_boundary(kShortageBatchBytes))
-    split_batch(batch, *length);
+  if (batch.quota_error || batch.writes->is_exclusive()) return;
+  const auto policy = find_coded_policy();
+  const uint64_t stripe_size = policy ? uint64_t{policy->data_count()} * policy->cell_size() : 0;
+  if (auto later_writes = batch.writes->split_between_writes(
+          std::max(kShortageBatchBytes, kShortageStripeCount * stripe_size)))
+    insert_batch(batch, std::move(later_writes));
 }
 
 void WriteBack::discard_blocked_uploads() {

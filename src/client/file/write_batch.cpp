@@ -1,6 +1,7 @@
 #include "client/file/write_batch.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace exnode::client {
 namespace {
@@ -8,6 +9,40 @@ namespace {
 constexpr size_t kMaxArenaSize = kMiB;
 /// Approximates the bookkeeping of one buffer, so that tiny files count against the budget too.
 constexpr size_t kBufferOverhead = 512;
+
+/// Returns for each of `ranges` an index that is at least its own, such that the first N ranges
+/// overlap no later one if all their results are below N.
+std::vector<size_t> list_last_overlaps(std::span<const FileRange> ranges) {
+  std::vector<size_t> last_indexes(ranges.size());
+  std::iota(last_indexes.begin(), last_indexes.end(), 0);
+  std::vector<size_t> order = last_indexes;
+  std::ranges::sort(order, {}, [&](size_t index) { return ranges[index].begin; });
+  for (auto first = order.begin(); first != order.end();) {
+    auto last = std::next(first);
+    for (uint64_t end = ranges[*first].end; last != order.end() && ranges[*last].begin < end;
+         ++last)
+      end = std::max(end, ranges[*last].end);
+    const auto [min_index, max_index] = std::minmax_element(std::exchange(first, last), last);
+    last_indexes[*min_index] = *max_index;
+  }
+  return last_indexes;
+}
+
+/// Returns the part of `bytes` within `ranges`, moved down by `shift`.
+ByteMap copy_ranges(const ByteMap& bytes, std::vector<FileRange> ranges, uint64_t shift = 0) {
+  std::ranges::sort(ranges, {}, &FileRange::begin);
+  ByteMap part;
+  FileRange run{};
+  for (const FileRange range : ranges) {
+    if (range.begin > run.end) part.copy_range(bytes, std::exchange(run, range));
+    run.end = std::max(run.end, range.end);
+  }
+  part.copy_range(bytes, run);
+  if (shift == 0) return part;
+  ByteMap shifted_part;
+  for (const auto& [offset, piece] : part.get_pieces()) shifted_part.insert(offset - shift, piece);
+  return shifted_part;
+}
 
 }  // namespace
 
@@ -18,7 +53,12 @@ void WriteBatch::charge_memory(uint64_t byte_count) {
 }
 
 void WriteBatch::record_write(FileRange range) {
-  if (is_append_ || conditions_.keeps_size || range.begin >= range.end) return;
+  if (conditions_.keeps_size || range.begin >= range.end) return;
+  if (is_append_ && !write_ranges_.empty() &&
+      write_ranges_.back().end - write_ranges_.back().begin < kMinSeparateSize) {
+    write_ranges_.back().end = range.end;
+    return;
+  }
   write_ranges_.push_back(range);
   memory_bytes_ += sizeof range;
   charged_bytes_ += sizeof range;
@@ -80,16 +120,26 @@ std::unique_ptr<WriteBatch> WriteBatch::split_for_commit(uint64_t length) {
   return split_after(head.get_byte_count() != 0 ? head.get_byte_count() : length);
 }
 
-std::optional<uint64_t> WriteBatch::find_write_boundary(uint64_t min_length) const {
-  const auto is_disordered = [](FileRange first, FileRange next) { return next.begin < first.end; };
-  if (std::ranges::adjacent_find(write_ranges_, is_disordered) != write_ranges_.end())
-    return std::nullopt;
+std::unique_ptr<WriteBatch> WriteBatch::split_between_writes(uint64_t min_length) {
+  const std::vector<size_t> last_overlaps = list_last_overlaps(write_ranges_);
+  size_t count = 0;
   uint64_t length = 0;
-  for (const FileRange range : write_ranges_) {
-    if (length >= min_length) return length;
-    length += range.end - range.begin;
+  for (size_t min_count = 0; length < min_length || count < min_count; ++count) {
+    if (count + 1 >= write_ranges_.size()) return nullptr;
+    length += write_ranges_[count].end - write_ranges_[count].begin;
+    min_count = std::max(min_count, last_overlaps[count] + 1);
   }
-  return std::nullopt;
+  const std::vector later_ranges(write_ranges_.begin() + count, write_ranges_.end());
+  write_ranges_.resize(count);
+  const uint64_t shift = is_append_ ? length : 0;
+  auto tail = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
+  tail->conditions_ = conditions_;
+  tail->mtime_ns_ = mtime_ns_;
+  tail->bytes_ = copy_ranges(bytes_, later_ranges, shift);
+  tail->charge_memory(tail->bytes_.get_byte_count());
+  for (const auto [begin, end] : later_ranges) tail->record_write({begin - shift, end - shift});
+  bytes_ = copy_ranges(bytes_, write_ranges_);
+  return tail;
 }
 
 void WriteBatch::remove_refused_writes(std::set<uint64_t>& refused_end_offsets) {
@@ -100,14 +150,7 @@ void WriteBatch::remove_refused_writes(std::set<uint64_t>& refused_end_offsets) 
       write_ranges_.push_back(range);
     }
   }
-  std::ranges::sort(write_ranges_, {}, &FileRange::begin);
-  const ByteMap all_bytes = std::exchange(bytes_, {});
-  FileRange run{};
-  for (const FileRange range : write_ranges_) {
-    if (range.begin > run.end) bytes_.copy_range(all_bytes, std::exchange(run, range));
-    run.end = std::max(run.end, range.end);
-  }
-  bytes_.copy_range(all_bytes, run);
+  bytes_ = copy_ranges(bytes_, write_ranges_);
 }
 
 std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange> ranges,

@@ -53,9 +53,9 @@ class WriteBatch {
   /// As split_after, but mapped stores are split at the start of that byte's sector. Each part is
   /// a commit, and readers must not see a part of a word.
   std::unique_ptr<WriteBatch> split_for_commit(uint64_t length);
-  /// Returns the length of the fewest first writes that have `min_length` bytes, if others remain
-  /// and all are at ascending offsets. split_after() then keeps each write whole, and their order.
-  std::optional<uint64_t> find_write_boundary(uint64_t min_length) const;
+  /// Keeps the fewest first writes that have `min_length` bytes and that no later write overlaps,
+  /// and returns a batch with the others. Returns null if there are none.
+  std::unique_ptr<WriteBatch> split_between_writes(uint64_t min_length);
   /// Keeps the mapped stores within `ranges`, and the writes that lie wholly within them. Returns a
   /// batch with the other bytes, to report their loss, without the parts of pages that equal their
   /// base. A write that starts at one of `refused_end_offsets` continues a refused write, and is
@@ -101,7 +101,8 @@ class WriteBatch {
   const bool is_append_;
   const double parity_ratio_;
   ByteMap bytes_;
-  std::vector<FileRange> write_ranges_;  ///< Of each write. Empty for appends and mapped stores.
+  /// Of each write, in their order. Short appends share one. Empty for mapped stores.
+  std::vector<FileRange> write_ranges_;
   ByteMap base_;
   absl::btree_map<uint64_t, Page> pages_;  ///< By offset.
   CommitConditions conditions_;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from small_cluster import DEPOT_NAMES, add_setting
-from support import MIB, capture_error, known_bug, make_content, make_depot_option
+from support import MIB, capture_error, find_read_error, make_content, make_depot_option
 
 WRITER_COUNT = 8
 FILE_SIZE = 20 * MIB
@@ -19,10 +19,10 @@ policy = "capacity"
 """
 
 
-@known_bug("J35", is_race=True)
-@pytest.mark.parametrize("flags", [pytest.param(os.O_APPEND, id="append"),
-                                   pytest.param(0, id="control")])
-def test_writers_wait_for_watermark(cluster, flags):
+@pytest.mark.parametrize("flags, stride", [pytest.param(os.O_APPEND, 1, id="append"),
+                                           pytest.param(0, 7, id="scattered"),
+                                           pytest.param(0, 1, id="control")])
+def test_writers_wait_for_watermark(cluster, flags, stride):
     """Every file may be evicted, so no write to the tier of 3 x 56 MiB fails."""
     cluster.create("--no-throttle", "--depot-capacity=256MiB", make_depot_option(ssd=3, capacity=9))
     for name in DEPOT_NAMES:
@@ -35,11 +35,16 @@ def test_writers_wait_for_watermark(cluster, flags):
 
     def write_file(index):
         descriptor = os.open(cluster.mounts[0] / str(index), os.O_WRONLY | os.O_CREAT | flags)
-        for _ in range(FILE_SIZE // MIB):
-            os.write(descriptor, make_content(index, MIB))
+        content = make_content(index, FILE_SIZE)
+        for position in range(0, FILE_SIZE, MIB):
+            offset = position * stride % FILE_SIZE
+            os.pwrite(descriptor, content[offset:offset + MIB], offset)
         os.fsync(descriptor)
 
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         errors = list(executor.map(lambda index: capture_error(write_file, index),
                                    range(WRITER_COUNT)))
     assert not any(errors), f"{errors=}"
+    for index in range(WRITER_COUNT):
+        path = cluster.mounts[0] / str(index)
+        assert find_read_error(path, make_content(index, FILE_SIZE)) is None

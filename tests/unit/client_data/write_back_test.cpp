@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "exnode/pending_space.h"
 #include "exnode/policy.h"
 
@@ -171,12 +173,46 @@ TEST_F(ShortageTest, UploadsBehindAWaitingBatchAreDiscarded) {
   EXPECT_EQ(save_batches(), (std::vector<uint64_t>{5, kWriteLength, kWriteLength}));
 }
 
-TEST_F(ShortageTest, OnlyAscendingWritesAreSplitIntoShortBatches) {
+TEST_F(ShortageTest, BatchesAreSplitBetweenWritesThatDoNotOverlap) {
   refuse_upload(send_batch());
   add_batch({1, 2, 3, 5, 6});
   add_batch({9, 10, 8});
+  add_batch({12, 13, 14, 12, 11});
   EXPECT_EQ(save_batches(), (std::vector<uint64_t>{5, 2 * kWriteLength, 2 * kWriteLength,
-                                                   kWriteLength, 3 * kWriteLength}));
+                                                   kWriteLength, 2 * kWriteLength, kWriteLength,
+                                                   3 * kWriteLength, kWriteLength}));
+}
+
+TEST(WriteBatchTest, EachPartOfASplitBatchEndsAtTheStateAfterAWrite) {
+  std::mt19937_64 random(1);
+  int part_count = 0;
+  for (int round = 0; round < 400; ++round) {
+    const bool is_append = round % 2 == 0;
+    const auto write_to = [&](std::string& file, uint64_t offset, std::string_view bytes) {
+      file.resize(std::max<size_t>(file.size(), offset + bytes.size()));
+      file.replace(offset, bytes.size(), bytes);
+    };
+    auto batch = std::make_unique<WriteBatch>(is_append, 0);
+    std::vector<std::string> states(1);
+    for (char value = 'a'; value < 'k'; ++value) {
+      const uint64_t offset = is_append ? states.back().size() : random() % 32 * 16 * kKiB;
+      const std::string bytes(1 + random() % (40 * kKiB), value);
+      batch->add_bytes(offset, bytes, 0);
+      write_to(states.emplace_back(std::string(states.back())), offset, bytes);
+    }
+    std::string file;
+    for (auto state = states.begin(); batch; ++part_count) {
+      auto later_writes = batch->split_between_writes(30 * kKiB);
+      const uint64_t base_offset = is_append ? file.size() : 0;
+      for (const auto& [offset, piece] : batch->get_bytes().get_pieces())
+        write_to(file, base_offset + offset, piece.get_view());
+      state = std::find(std::next(state), states.end(), file);
+      ASSERT_NE(state, states.end()) << "round=" << round;
+      batch = std::move(later_writes);
+    }
+    ASSERT_TRUE(file == states.back()) << "round=" << round;
+  }
+  EXPECT_GT(part_count, 800);
 }
 
 TEST_F(ShortageTest, ConcurrentUploadsResumeAfterTenSeconds) {
