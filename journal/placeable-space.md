@@ -15,4 +15,9 @@ since no eviction would help it. On equal, running depots both formulas agree.
 
 **Cost.** The computation is a binary search over the tier's depots, so a leader repeats it for each new cluster map, and no longer at each tick.
 
-**What remains.** A wider policy that was created later, and that no rule names, can still get `ENOSPC` below `high` on unequal hosts.
+## A wider policy that no rule names
+
+It still got `ENOSPC` below `high` on unequal hosts. The second option above now covers it. A shard that refuses a writer computes the fill with that policy. If that reaches `high`, the writer
+waits, and shard 0 lists the policy in the cluster map, from which every shard computes the same fill. The entry ends after 10 minutes, so a policy that is no longer written evicts nothing.
+
+The cost is that such a policy's writers wait once in each 10 minutes in which they fill the tier, and that each refusal below `high` copies the cluster map.

@@ -7,6 +7,6 @@
 **Cause:** The fill counted free bytes that no segment could take.
 
 **Fix:** The fill is the higher of the tier's sum and that of its placeable space ([design](../placeable-space.md)). Watermarks, waiting writers and
-the admission of rules' moves use it.
+the admission of rules' moves use it. A policy that no rule names counts once a write has found no space for it.
 
 **Test:** `tests/regressions/tiering/test_watermark_below_high.py`.

@@ -133,7 +133,10 @@ PlaceableSpace get_placeable_space(const ClusterView& cluster, std::string_view 
   std::optional<PlaceableSpace> space;
   for (const pb::Policy& policy : cluster.get_map().policies()) {
     // Policies cannot be deleted, so the others may have no file.
-    if (policy.tier() != tier || (space && !is_rule_target(rules, policy.id()))) continue;
+    if (policy.tier() != tier || (space && !is_rule_target(rules, policy.id()) &&
+                                  std::ranges::count(cluster.get_map().policy_demands(),
+                                                     policy.id(), &pb::PolicyDemand::policy) == 0))
+      continue;
     if (const Status status = check_placeable(policy, cluster);
         !status && status.error().code != ErrorCode::kNoSpace)
       continue;

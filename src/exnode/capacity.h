@@ -32,9 +32,9 @@ struct PlaceableSpace {
   uint64_t available_bytes = 0;  ///< The same, without the space that is reserved from users.
 };
 
-/// Returns the least space of the tier's first policy and of the rules' targets on it. A policy
-/// that lacks depots, hosts or rooms does not count, since no free space would help it; the result
-/// is empty if all do.
+/// Returns the least space of the tier's first policy, and of the rules' targets and the demanded
+/// policies on it. A policy that lacks depots, hosts or rooms does not count, since no free space
+/// would help it; the result is empty if all do.
 PlaceableSpace get_placeable_space(const ClusterView& cluster, std::string_view tier);
 
 /// Returns the logical bytes that occupy `raw_bytes` in the policy's own layout.

@@ -10,6 +10,7 @@
 #include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/cluster/meta_node_monitor.h"
+#include "meta/cluster/policy_demand.h"
 #include "meta/cluster/rule_table.h"
 #include "meta/cluster/security.h"
 #include "meta/cluster/shard_placement.h"
@@ -216,6 +217,7 @@ void register_cluster(Registry& registry) {
   register_map_settings(registry);
   register_depot_table(registry);
   register_maintenance(registry);
+  register_policy_demands(registry);
   registry.add_command(op::kCreatePolicy, create_policy);
   registry.add_command(op::kAddMetaNode, add_meta_node);
   registry.add_command(op::kMoveMetaNode, move_meta_node);

@@ -28,7 +28,9 @@ Status EvictionMonitor::check_full_tier(const pb::Policy& policy) {
   const int index = find_watermark(rules, policy);
   if (index < 0) return {};
   const pb::Watermark& watermark = rules.watermarks(index);
-  if (!get_tier_space(*cluster, policy.tier()).has_reached(watermark.high())) return {};
+  if (!get_tier_space(*cluster, policy.tier()).has_reached(watermark.high()) &&
+      !demand_policy(policy, *cluster, watermark))
+    return {};
 
   const TimePoint now = context_.get_time();
   // The space of copied bytes is free within this time.
@@ -48,6 +50,22 @@ Status EvictionMonitor::check_full_tier(const pb::Policy& policy) {
   }
   return make_pending_space_error(
       fmt::format("tier '{}' is full, and its watermark is evicting files", policy.tier()));
+}
+
+bool EvictionMonitor::demand_policy(const pb::Policy& policy, const ClusterView& cluster,
+                                    const pb::Watermark& watermark) {
+  if (cluster.get_map().format_version() < op::kSetPolicyDemand.format_version) return false;
+  pb::PolicyDemand demand;
+  demand.set_policy(policy.id());
+  pb::ClusterMap map = cluster.get_map();
+  *map.add_policy_demands() = demand;
+  if (!get_tier_space(ClusterView(std::move(map)), policy.tier()).has_reached(watermark.high()))
+    return false;
+  if (pending_demands_.insert(policy.id()).second) {
+    context_.call_shard(op::kSetPolicyDemand, kRootShard, demand,
+                        [this, id = policy.id()](auto) { pending_demands_.erase(id); });
+  }
+  return true;
 }
 
 void EvictionMonitor::start_survey(Shortage& shortage, const ClusterView& cluster, int watermark) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "meta/leader_service.h"
 #include "proto/rules.pb.h"
@@ -36,11 +37,16 @@ class EvictionMonitor {
     uint32_t pending_call_count = 0;
   };
 
+  /// If the tier reaches `watermark` once its fill counts `policy`, asks shard 0 to count that
+  /// policy, and returns true.
+  bool demand_policy(const pb::Policy& policy, const ClusterView& cluster,
+                     const pb::Watermark& watermark);
   void start_survey(Shortage& shortage, const ClusterView& cluster, int watermark);
   void finish_survey(Shortage& shortage) const;
 
   LeaderContext& context_;
   std::map<std::string, Shortage> shortages_;  ///< By tier.
+  std::set<PolicyId> pending_demands_;
 };
 
 }  // namespace exnode::meta

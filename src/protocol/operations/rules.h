@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/cluster_map.pb.h"
 #include "proto/exnode.pb.h"
 #include "proto/rules.pb.h"
 #include "proto/work_store.pb.h"
@@ -15,6 +16,8 @@ inline constexpr Operation<pb::RulesDocument, pb::RuleSet> kSetRules{
     {30, "set_rules", Kind::kCommand, kAdmin | kRootUser}, kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::RulesDocument> kGetRules{
     {31, "get_rules", Kind::kQuery, kUser | kAdmin}, kCacheNeutral};
+inline constexpr Operation<pb::PolicyDemand, pb::Empty> kSetPolicyDemand{
+    {1177, "set_policy_demand", Kind::kIdempotentCommand, kMeta, 5}, kCacheNeutral};
 
 // Each shard answers these for its own inodes.
 inline constexpr Operation<pb::Empty, pb::RuleStatus> kGetRuleStatus{

@@ -1,11 +1,12 @@
 """TG3: a watermark on a tier whose free space is on depots that no new segment can use."""
 
+import re
 import time
 
 import pytest
 
 from support import MIB, capture_error, make_depot_option, write_files
-from tiers import apply_rules, list_depots, stop_depots_for_maintenance
+from tiers import apply_rules, create_policy_directory, list_depots, stop_depots_for_maintenance
 
 # The watermark of the example in docs/rules.md.
 RULES = """
@@ -41,3 +42,17 @@ def test_watermark_evicts_before_writes_fail(cluster, maintenance):
                 for depot in list_depots(cluster, tier="ssd")}
     assert error is None, (f"file {index}: {error}; used_mib={used_mib}; "
                            f"{cluster.run_exnode('rules', 'status').stdout}")
+
+
+def test_watermark_evicts_for_a_wider_policy_that_no_rule_names(cluster):
+    """Four copies need the one small depot, which is full while the tier is at a third."""
+    cluster.create("--no-throttle", "--depot-capacity=128MiB", "--meta-shards=1",
+                   make_depot_option(4, 9))
+    path = cluster.get_config_path("ssd-3")
+    path.write_text(re.sub(r"(?m)^capacity.*$", "", path.read_text()))
+    cluster.add_setting(["ssd-3"], "capacity = '32MiB'")
+    cluster.run_exnode("policy", "create", "wide", "--copies", 4, "--tier", "ssd")
+    apply_rules(cluster, RULES)
+    directory = create_policy_directory(cluster, "wide", "wide")
+    cluster.run_exnode("policy", "unset", directory)
+    assert capture_error(write_files, directory / "file", 48, MIB) is None
