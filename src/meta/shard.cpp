@@ -9,6 +9,7 @@
 #include "meta/snapshots/snapshot_pause.h"
 #include "meta/store/system_keys.h"
 #include "protocol/lease_key_conversion.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/session.h"
 #include "rpc/error_conversion.h"
 
@@ -272,6 +273,8 @@ CommandOutcome run_command_once(const Registry& registry, ShardId shard, Overlay
   }
   pb::ShardClock clock;
   read_shard_clock(context, entry, clock);
+  if (entry.backup_cut_number() != 0 && context.format_version >= op::kBackupMarkFormatVersion)
+    merge_cut_number(context, entry.backup_cut_number());
   store.set_savepoint();
   const Status pause = check_snapshot_pause(context, handler.descriptor);
   CommandOutcome outcome{

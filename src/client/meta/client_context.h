@@ -39,6 +39,7 @@ struct ClientContext {
   DeferringMutex mutex;     ///< Guards all the parts.
   bool is_closing = false;  ///< Only the calls that close sessions still run.
   bool is_closed = false;
+  uint64_t backup_cut_number = 0;  ///< The highest of any reply.
   /// The threads that have started the commands which now wait for a quota refresh.
   std::multiset<std::thread::id> quota_waiters;
   absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.

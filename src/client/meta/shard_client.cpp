@@ -128,13 +128,18 @@ bool ShardClient::try_answer_with_refresh(CallId id, Call& call) {
   if (!refresh) return false;
   call.mark = refresh->mark;
   *call.request.mutable_seen_position() = position_;
-  advance_position(position_, get_reply_position(call.request, refresh->reply));
+  record_reply_state(call, refresh->reply);
   // The callback must run on an I/O thread.
   context_.runtime.post(context_.make_locked([this, id, reply = std::move(refresh->reply)] {
     const auto entry = calls_.find(id);
     if (entry != calls_.end() && entry->second->attempt == 0) finish_call(id, reply.body(), reply);
   }));
   return true;
+}
+
+void ShardClient::record_reply_state(const Call& call, const pb::MetaReply& reply) {
+  advance_position(position_, get_reply_position(call.request, reply));
+  context_.backup_cut_number = std::max(context_.backup_cut_number, reply.backup_cut_number());
 }
 
 bool ShardClient::needs_session(const op::Descriptor& operation) const {
@@ -211,6 +216,7 @@ void ShardClient::send_call(CallId id, Call& call) {
   if (const rpc::Role role = context_.credentials.get_identity().role;
       role == rpc::Role::kMount || role == rpc::Role::kMigrator) {
     *call.request.mutable_seen_position() = position_;
+    call.request.set_backup_cut_number(context_.backup_cut_number);
   }
   if (call.request.has_intent_claim() && !call.has_fixed_mark)
     *call.request.mutable_intent_claim()->mutable_mark() = observation_mark_;
@@ -246,8 +252,7 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
   if (reply->has_observation_mark()) record_mark(reply->observation_mark());
   if (reply->declared_intent() != 0) return use_declared_intent(id, call, *reply);
   if (call.request.has_intent_claim()) call.request.mutable_intent_claim()->clear_intent();
-  if (call.request.has_seen_position())
-    advance_position(position_, get_reply_position(call.request, *reply));
+  if (call.request.has_seen_position()) record_reply_state(call, *reply);
   const bool is_command = call.operation.kind == op::Kind::kCommand;
   std::optional<Error> error;
   if (reply->has_error()) error = rpc::decode_error(reply->error());

@@ -71,6 +71,7 @@ class ShardClient {
   void release_sequence(Call& call);
   void send_call(CallId id, Call& call);
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
+  void record_reply_state(const Call& call, const pb::MetaReply& reply);
   void record_mark(const pb::ObservationMark& mark);
   /// Sends `call` again, after a reply that has only declared its intent.
   void use_declared_intent(CallId id, Call& call, const pb::MetaReply& reply);

@@ -38,6 +38,11 @@ void log_command_changes(Overlay& store, uint64_t command_index, int64_t time_ns
   store.store(backup_keys::make_head_key(), *head);
 }
 
+uint64_t load_cut_number(const Reader& store) {
+  const auto head = find_change_log_head(store);
+  return head ? head->cut_number() : 0;
+}
+
 uint64_t merge_cut_number(CommandContext& context, uint64_t cut_number) {
   auto head = find_change_log_head(context.store);
   if (!head) return cut_number;

@@ -33,4 +33,7 @@ inline uint64_t get_cut_number(const Reader& store) {
 /// sent after it.
 uint64_t merge_cut_number(CommandContext& context, uint64_t cut_number);
 
+/// Returns 0 if the shard has no change log.
+uint64_t load_cut_number(const Reader& store);
+
 }  // namespace exnode::meta

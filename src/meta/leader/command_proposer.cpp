@@ -14,6 +14,7 @@ Buffer encode_log_entry(pb::MetaRequest& request, uint64_t term) {
   entry.set_sequence(request.sequence());
   entry.mutable_abandoned_sequences()->Swap(request.mutable_abandoned_sequences());
   entry.set_time_ns(get_wall_time_ns());
+  entry.set_backup_cut_number(request.backup_cut_number());
   add_monotonic_time(entry, term);
   if (request.has_user()) entry.set_user(request.user());
   if (request.has_user_rights()) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "client/meta/followed_inodes.h"
+#include "meta/backup/change_log.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout_changes.h"
 #include "meta/leader/intent_requests.h"
@@ -98,6 +99,15 @@ void ShardLeader::tick() {
 void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                                   const std::string& caller_name, MetaCallback callback) {
   if (!rollbacks_.check_position(handler.descriptor, request, callback)) return;
+  if (request.has_seen_position()) {
+    // The client's later commands then follow this shard's backup cut on every shard.
+    callback = [weak_store = std::weak_ptr(term_.store),
+                callback = std::move(callback)](pb::MetaReply reply) mutable {
+      if (const auto store = weak_store.lock())
+        reply.set_backup_cut_number(load_cut_number(*store->get_snapshot()));
+      callback(std::move(reply));
+    };
+  }
   if (handler.admit) {
     Status status =
         handler.admit(*term_.store->get_snapshot(), *term_.node.maps->get_view(), request.body());
@@ -492,6 +502,7 @@ void ShardLeader::add_refreshes(const pb::SessionHeartbeat& heartbeat, pb::Sessi
     pb::MetaReply& reply = (*update.mutable_refreshes())[inode];
     reply.set_body(body.SerializeAsString());
     reply.set_index(snapshot->get_index());
+    reply.set_backup_cut_number(load_cut_number(*snapshot));
     pb::MetaRequest request;
     request.set_session(heartbeat.session());
     request.set_requires_leases(true);
