@@ -1,6 +1,7 @@
 #include "archiver/archiver.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "archiver/parallel_shards.h"
 #include "archiver/restore_point.h"
@@ -83,11 +84,26 @@ class Archiver final : public Daemon {
         status ? spdlog::info("storing restore points again")
                : spdlog::error("cannot store a restore point: {}", error);
       }
-      for (ShardMaintenance& maintenance : maintenances_)
-        maintenance.advance_tasks(status.has_value(), followers_.size());
+      if (status || check_directory()) {
+        for (ShardMaintenance& maintenance : maintenances_)
+          maintenance.advance_tasks(status.has_value(), followers_.size());
+      }
       sleep_unless_stopped(start_time + kRoundInterval - Clock::now(),
                            last_round_source_.get_token());
     }
+  }
+
+  /// An exit would let a restarted archiver supersede the archive with one on the covered disk.
+  Status check_directory() const {
+    struct stat named{};
+    struct stat locked{};
+    if (stat(directory_.c_str(), &named) == 0 && fstat(directory_lock_.get(), &locked) == 0 &&
+        named.st_dev == locked.st_dev && named.st_ino == locked.st_ino)
+      return {};
+    return make_error(ErrorCode::kIo,
+                      "data_dir {} was removed, replaced or unmounted; put it back, or restart the "
+                      "archiver to start a new archive",
+                      directory_.native());
   }
 
   void resize_followers(uint32_t shard_count) {
@@ -112,6 +128,7 @@ class Archiver final : public Daemon {
   }
 
   Status store_restore_point() {
+    TRY(check_directory());
     const auto cluster = meta_->get_cluster();
     resize_followers(cluster->get_shard_count());
     TRY(run_on_followers([](ShardFollower& follower) { return follower.catch_up(); }));
@@ -134,6 +151,7 @@ class Archiver final : public Daemon {
       return make_error(ErrorCode::kBusy, "the number of shards has changed from {} to {}",
                         followers_.size(), shard_count);
     }
+    TRY(check_directory());
     return commit_restore_point(std::move(point));
   }
 
