@@ -36,7 +36,10 @@ BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_co
     }
     const pb::BackupState& state = status->state();
     if (state.has_settings()) backup.archiver_name = escape_text(state.settings().archiver_name());
-    backup.has_restore_point &= state.restore_point_time_ns() != 0;
+    // The restore point needs no shard that was added after it.
+    const bool is_added_shard =
+        shards[index] != kRootShard && state.attach_time_ns() == 0 && !state.has_release_mark();
+    backup.has_restore_point &= is_added_shard || state.restore_point_time_ns() != 0;
     backup.age = std::max(backup.age, op::get_backup_age(state, status->time_ns()));
     if (backup.outdated_cause.empty()) backup.outdated_cause = escape_text(state.outdated_cause());
     backup.has_unsaved_mark |= status->has_unsaved_mark();
