@@ -15,7 +15,8 @@ namespace {
 const char* get_action(const pb::DepotHealth& health) {
   switch (health.condition()) {
     case pb::DepotHealth::CONDITION_IMPAIRED:
-      return "New data avoids it. If this lasts, check its disk and network, or drain it.";
+      return "New data avoids it. If this lasts, check its disk, its network and its host's CPU "
+             "time, or drain it.";
     case pb::DepotHealth::CONDITION_FULL:
       return "It gets no new data. Free space, inodes or quota on its file system.";
     case pb::DepotHealth::CONDITION_UNREACHABLE:
