@@ -50,7 +50,7 @@ class Benchmark {
       config.data_dir = options_.directory / std::to_string(index);
       config.bandwidth_bytes_per_second = options_.bandwidth_mb * 1'000'000;
       stores_.push_back(require_value(DiskStore::open(config.data_dir, {})));
-      services_.push_back(std::make_unique<DataService>(config, *stores_.back(),
+      services_.push_back(std::make_unique<DataService>(config, DiskIdentity(), *stores_.back(),
                                                         issue_credentials(rpc::Role::kDepot)));
       require_value(services_.back()->listen("127.0.0.1:0"));
       services_.back()->set_membership(kDepotId, map_);

@@ -39,5 +39,5 @@ minority of depots that is only silent, and for fragments that were held before 
 
 | Lead | Result |
 |---|---|
-| Corrupt held fragments do not mark the backup | They do, once the scrub has read them. All three copies of a deleted file were corrupted, and the backup was `outdated` about a minute after the depots' start, when the scrub begins. By reading, a shard that is marked as rolled back ignores such a report, since it cannot tell a corrupt fragment from one that the lost changes have released, and the depot repeats it only after a restart. That remains |
-| A node that was down accepts an outdated backup | It does: of three nodes, the one that had missed `archiver detach` restored, and the other two refused. A mark is committed by a majority, so a restore of any majority meets a refusal, unless those nodes have lost their `credentials_dir` |
+| Corrupt held fragments do not mark the backup | They do, once the scrub has read them. All three copies of a deleted file were corrupted, and the backup was `outdated` about a minute after the depots' start, when the scrub begins. By reading, a shard that is marked as rolled back ignores such a report, since it cannot tell a corrupt fragment from one that the lost changes have released, and the depot repeats it only after a restart. That was [NB12](bugs/NB12-corruption-during-rollback.md) |
+| A node that was down accepts an outdated backup | It does: of three nodes, the one that had missed `archiver detach` restored, and the other two refused. A mark is committed by a majority, so a restore of any majority meets a refusal, unless those nodes have lost their `credentials_dir`. The restore now also [asks the depots](restore-check.md) |

@@ -1,4 +1,4 @@
-# NB10: a lagging backup does not regain its redundancy (open)
+# NB10: a lagging backup does not regain its redundancy
 
 **Found by:** an independent, model-run test.
 
@@ -7,8 +7,9 @@ and the file gave `EIO`, although two rebuilt copies existed.
 
 **Cause:** The archive names the old fragments, and no leader is left to mark the third loss.
 
-**Not fixed.** A restore could use the rebuilt fragments only with a record of each replacement outside both the metadata and the stopped archiver ([options](../outdated-backups.md#lost-disks)).
-Marking the backup once a segment has no spare fragment would pass this test, but would refuse intact backups, save no file, and miss two disks that fail with the metadata.
+**Fix:** The restore [asks the depots](../restore-check.md), and refuses such a backup. If none answers, a mark that the leader has stored at the first lost fragment refuses it.
+
+**What remains: the refusal saves no file.** With `--use-outdated`, the file is still lost beside its rebuilt copies. A restore could use the rebuilt fragments only with a record of each replacement outside both the metadata and the stopped archiver ([options](../outdated-backups.md#lost-disks)).
 
 Four ways to find the rebuilt fragments were examined later. None was built.
 
@@ -19,4 +20,4 @@ Four ways to find the rebuilt fragments were examined later. None was built.
 | List replacements in each node's `credentials_dir` | The nodes' lists differ, so their restored replicas would, and the lists are usually lost with the metadata |
 | Store the replaced ID with each allocation on the depot, and let a restored shard adopt it | Sound, and the way to a fix. It changes the depots' format and the renewal, must admit depots that the restored map lacks, and still needs a rebuild for deleted and migrated files |
 
-**Test:** `tests/regressions/operations/test_unprotected_backup.py`, an expected failure.
+**Test:** `tests/regressions/operations/test_unprotected_backup.py`, and `test_restore_check.py` beside it.

@@ -27,16 +27,17 @@ constexpr const char* kStagingDirectoryName = "restoring";
 class NodeRestorer {
  public:
   NodeRestorer(const LockedArchive& archive, const MetaConfig& config,
-               const std::set<ShardId>& shards, std::filesystem::path output_directory)
+               const std::set<ShardId>& shards, ShardCheck check_shard,
+               std::filesystem::path output_directory)
       : archive_(archive),
         config_(config),
         shards_(shards),
+        check_shard_(check_shard),
         output_directory_(std::move(output_directory)),
         last_entries_(archive.point.shards_size()) {}
 
   Result<std::vector<ShardId>> restore_node() {
     TRY(restore_shard(kRootShard));  // Its map says which shards the node holds.
-    TRY(check_map());
     if (!is_voter(kRootShard)) TRY(remove_tree(get_store_directory(kRootShard)));
     TaskPool pool(kThreadCount, "restore");
     TRY(run_on_shards(pool, map_.shards_size(), [&](ShardId shard) {
@@ -99,7 +100,11 @@ class NodeRestorer {
     meta::Overlay overlay(*snapshot);
     last_entries_[shard] =
         TRY(meta::prepare_restored_shard(registry_, archive_.point, files, overlay));
-    if (shard == kRootShard) map_ = TRY(meta::load_map(overlay));
+    if (shard == kRootShard) {
+      map_ = TRY(meta::load_map(overlay));
+      TRY(check_map());
+    }
+    if (is_voter(shard)) TRY(check_shard_(shard, *snapshot, map_));
     store->write_changes(overlay, last_entries_[shard].index);
     store->flush();
     return {};
@@ -108,6 +113,7 @@ class NodeRestorer {
   const LockedArchive& archive_;
   const MetaConfig& config_;
   const std::set<ShardId>& shards_;
+  const ShardCheck check_shard_;
   const std::filesystem::path output_directory_;
   const meta::Registry registry_ = meta::make_file_system_modules();
   pb::ClusterMap map_;
@@ -169,7 +175,8 @@ Status check_no_running_metadata(const LockedArchive& archive, const MetaConfig&
 
 Result<std::vector<ShardId>> restore_meta_node(const LockedArchive& archive,
                                                const MetaConfig& config,
-                                               const std::set<ShardId>& shards) {
+                                               const std::set<ShardId>& shards,
+                                               ShardCheck check_shard) {
   const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   for (const std::filesystem::path& path : TRY(list_directory(config.data_dir))) {
     if (path.filename() == kStagingDirectoryName || path.filename() == "lost+found") continue;
@@ -181,7 +188,7 @@ Result<std::vector<ShardId>> restore_meta_node(const LockedArchive& archive,
   TRY(remove_tree(staging_directory));
   const absl::Cleanup remove_staging = [&] { std::ignore = remove_tree(staging_directory); };
   auto restored_shards =
-      TRY(NodeRestorer(archive, config, shards, staging_directory).restore_node());
+      TRY(NodeRestorer(archive, config, shards, check_shard, staging_directory).restore_node());
   // Without the Raft log, a node has no replica and no vote.
   for (const char* name : {meta::kMapFileName, meta::kShardsDirectory, meta::kRaftDirectory})
     TRY(rename_path(staging_directory / name, config.data_dir / name));

@@ -7,8 +7,7 @@
 #include "archiver/restore_point.h"
 #include "archiver/shard_files.h"
 #include "cli/local_cluster/supervisor.h"
-#include "common/units.h"
-#include "meta/backup/outdated_marker.h"
+#include "cli/restore_check.h"
 
 namespace exnode::cli {
 namespace {
@@ -30,38 +29,16 @@ void add_outdated_flag(CLI::App& command, RestoreOptions& options) {
                    "rewritten since");
 }
 
-Status check_not_outdated(const pb::RestorePoint& point, const std::set<ShardId>& shards,
-                          std::span<const MetaConfig> nodes, const RestoreOptions& options) {
-  std::string cause = point.outdated_cause();
-  for (const MetaConfig& node : nodes) {
-    if (cause.empty()) cause = TRY(meta::find_outdated_cause(node, point, shards));
-  }
-  if (!cause.empty() && !options.may_use_outdated) {
-    return make_error(ErrorCode::kConflict,
-                      "the backup of {} is outdated, because {}; files that were migrated, "
-                      "repaired or rewritten since would be unreadable. Pass --use-outdated if no "
-                      "metadata node can be recovered",
-                      archiver::format_restore_time(point), cause);
-  }
-  const Duration hold_limit = std::chrono::milliseconds(point.hold_limit_ms());
-  if (!cause.empty() || Duration(get_wall_time_ns() - point.time_ns()) > hold_limit) {
-    fmt::print(
-        stderr,
-        "WARNING: the backup is {}, so depots may have deleted data that it references; "
-        "`exnode fsck` will list those files\n",
-        cause.empty() ? "older than its hold_limit of " + format_duration(hold_limit) : "outdated");
-  }
-  return {};
-}
-
 Status restore_node(const RestoreOptions& options) {
   const MetaConfig config = TRY(load_meta_config(options.config_path));
   const auto archive = TRY(archiver::LockedArchive::open(options.directory));
   const std::set<ShardId> selected_shards = TRY(archive.select_shards(options.shards));
-  TRY(check_not_outdated(archive.point, selected_shards, {&config, 1}, options));
+  RestoreCheck check(archive.point, options.may_use_outdated,
+                     TRY(archiver::create_remote_lister(config, archive.point.cluster_id())));
+  TRY(check.check_marks(selected_shards, {&config, 1}));
   TRY(archiver::check_no_running_metadata(archive, config, selected_shards));
-  const std::vector<ShardId> shards =
-      TRY(archiver::restore_meta_node(archive, config, selected_shards));
+  const std::vector<ShardId> shards = TRY(archiver::restore_meta_node(
+      archive, config, selected_shards, std::bind_front(&RestoreCheck::check_shard, &check)));
   fmt::print(
       "Restored shards [{}] on {} as of {}.\nRestore the other metadata nodes from the same copy "
       "of the archive, then start the cluster.\n{}\n",
@@ -106,7 +83,9 @@ Status restore_cluster(const RestoreOptions& options) {
   for (const Process& process : manifest.select_processes({"meta"}))
     nodes.push_back(TRY(load_meta_config(manifest.get_config_path(process))));
   const std::set<ShardId> all_shards = TRY(archive.select_shards({}));
-  TRY(check_not_outdated(archive.point, all_shards, nodes, options));
+  RestoreCheck check(archive.point, options.may_use_outdated,
+                     create_local_lister(manifest, archive.point.cluster_id()));
+  TRY(check.check_marks(all_shards, nodes));
 
   const std::filesystem::path staging_directory = manifest.directory / "data" / "restoring";
   TRY(archiver::remove_tree(staging_directory));
@@ -115,7 +94,8 @@ Status restore_cluster(const RestoreOptions& options) {
   };
   for (MetaConfig node : nodes) {
     node.data_dir = staging_directory / node.name;
-    const auto shards = archiver::restore_meta_node(archive, node, all_shards);
+    const auto shards = archiver::restore_meta_node(
+        archive, node, all_shards, std::bind_front(&RestoreCheck::check_shard, &check));
     // A node that the archived map lacks starts empty.
     if (!shards && shards.error().code != ErrorCode::kInvalidArgument)
       return std::unexpected(shards.error());
@@ -143,9 +123,10 @@ void add_meta_restore_command(CLI::App& command) {
       ->allow_extra_args(false);
   add_outdated_flag(restore, *options);
   restore.footer(
-      "Stop all daemons first, and run it on every metadata node with the same copy of the\n"
-      "archive. Changes after the backup are lost, and replicas from before the restore are\n"
-      "fenced. To replace one node's disk, start that node on an empty data_dir instead.\n\n"
+      "Stop all daemons but the depots, which it asks for the backup's fragments. Run it on\n"
+      "every metadata node with the same copy of the archive. Changes after the backup are lost,\n"
+      "and replicas from before the restore are fenced. To replace one node's disk, start that\n"
+      "node on an empty data_dir instead.\n\n"
       "Example:\n  exnode meta restore /etc/exnode/meta.toml --from /mnt/archive");
   set_action(restore, [options] { return restore_node(*options); });
 }

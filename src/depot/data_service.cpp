@@ -82,8 +82,10 @@ class DataService::Completion {
   std::unique_ptr<UrgentWorkScope> urgency_;
 };
 
-DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials)
-    : store_(store),
+DataService::DataService(const DepotConfig& config, const DiskIdentity& identity, DiskStore& store,
+                         rpc::Credentials credentials)
+    : start_identity_(identity),
+      store_(store),
       device_(store.get_device()),
       added_latency_(config.added_latency),
       witness_file_(config.data_dir),
@@ -111,12 +113,12 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                         responder.respond(pb::Empty());
                       });
   server_.add_handler(client::kDepotListAllocations,
-                      [this](const rpc::Identity&, const pb::ListAllocationsRequest& request,
+                      [this](const rpc::Identity& peer, const pb::ListAllocationsRequest& request,
                              const Buffer&, rpc::Responder<pb::ListAllocationsReply> responder) {
                         Job job{pb::PRIORITY_REPAIR};
-                        job.run = [this, request,
+                        job.run = [this, request, role = peer.role,
                                    responder = std::move(responder)](TimePoint) mutable {
-                          responder.respond(list_allocations(request));
+                          responder.respond(list_allocations(role, request));
                         };
                         scheduler_.submit(std::move(job));
                       });
@@ -364,8 +366,12 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
 }
 
 Result<pb::ListAllocationsReply> DataService::list_allocations(
-    const pb::ListAllocationsRequest& request) {
-  TRY(check_depot_id(request.depot()));
+    rpc::Role role, const pb::ListAllocationsRequest& request) {
+  // No metadata node runs during a restore, so a depot that has started since cannot register.
+  const bool is_for_restore = role == rpc::Role::kMeta && request.cluster_id() != 0 &&
+                              request.cluster_id() == start_identity_.cluster_id &&
+                              request.depot() == start_identity_.depot_id;
+  if (!is_for_restore) TRY(check_depot_id(request.depot()));
   const size_t limit =
       request.limit() == 0 ? kMaxListingSize : std::min<size_t>(request.limit(), kMaxListingSize);
   auto allocations =

@@ -11,6 +11,7 @@
 #include "depot/cancelled_reads.h"
 #include "depot/disk_store.h"
 #include "depot/expected_fragments.h"
+#include "depot/identity.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
 #include "depot/shard_clocks.h"
@@ -24,7 +25,8 @@ namespace exnode::depot {
 /// Serves proto/depot.proto from a store, and runs the store's checkpoints and scrub.
 class DataService {
  public:
-  DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials);
+  DataService(const DepotConfig& config, const DiskIdentity& identity, DiskStore& store,
+              rpc::Credentials credentials);
   ~DataService();
 
   Status listen(const std::string& address) { return server_.listen(address); }
@@ -78,12 +80,14 @@ class DataService {
   void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
                    rpc::Responder<pb::ReadReply> responder);
   Result<BlockRange> read_range(const pb::ReadRequest& request);
-  Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
+  Result<pb::ListAllocationsReply> list_allocations(rpc::Role role,
+                                                    const pb::ListAllocationsRequest& request);
   void finish_job();
   void schedule_scrub(Duration delay);
   /// Compares an allocation whose checksums are not bound with its segment. Does not block.
   void start_fragment_check(AllocationId id);
 
+  const DiskIdentity start_identity_;
   DiskStore& store_;
   DeviceScheduler& device_;
   Duration added_latency_;

@@ -34,7 +34,7 @@ class Depot final : public Daemon {
     const DiskIdentity identity = TRY(load_or_create_identity(config.data_dir));
     store_ = TRY(DiskStore::open(
         config.data_dir, {.capacity_bytes = config.capacity_bytes, .pacing = config.pacing}));
-    service_.emplace(config, *store_, credentials);
+    service_.emplace(config, identity, *store_, credentials);
     TRY(service_->listen(config.listen_address));
     member_.emplace(config, credentials, identity, *store_, *service_);
     // Until then, the cluster map can list the disk that this one replaces as up.

@@ -83,6 +83,7 @@ std::optional<pb::ReportDamageRequest> ShardLeases::make_damage_report() const {
   report.set_depot(depot_);
   for (const AllocationId allocation : unreported_damage_) {
     report.add_allocations(allocation);
+    if (store_.find_allocation(allocation)) report.add_stored_allocations(allocation);
     if (report.allocations_size() == op::kMaxDamageReportSize) break;
   }
   return report;

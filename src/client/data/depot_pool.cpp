@@ -191,6 +191,7 @@ void DepotPool::report_damage(const pb::Fragment& fragment) {
   pb::ReportDamageRequest request;
   request.set_depot(fragment.depot());
   request.add_allocations(fragment.allocation());
+  request.add_stored_allocations(fragment.allocation());
   meta_.call_async(op::kReportDamage, get_shard(fragment.allocation()), request,
                    {.timeout = kDamageReportTimeout}, [](Result<pb::Empty> reply) {
                      if (!reply) spdlog::warn("cannot report damage: {}", reply.error());

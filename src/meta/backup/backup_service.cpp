@@ -189,11 +189,14 @@ void BackupService::continue_loss_scan() {
   if (loss_scan_->continue_scan(*snapshot, *context_.get_cluster())) return;
   pb::SetBackupLossRequest command;
   command.set_has_loss(loss_scan_->has_found_loss());
+  command.set_is_degraded(loss_scan_->has_found_degradation());
   loss_scan_.reset();
   const pb::BackupState state = load_backup_state(*snapshot);
-  const bool is_current =
-      command.has_loss() == has_loss_mark(state) &&
-      (!command.has_loss() || state.last_cut_index() <= state.loss_mark().last_index());
+  const std::string_view cause = select_loss_cause(*snapshot, command);
+  const bool is_current = has_loss_mark(state)
+                              ? cause == state.loss_mark().cause() &&
+                                    state.last_cut_index() <= state.loss_mark().last_index()
+                              : cause.empty();
   // Only depots that return withdraw the mark, and not the release of what they have lost.
   if (is_current || state.hold_start_index() == 0) return;
   if (command.has_loss()) {

@@ -4,6 +4,7 @@
 #include "common/text.h"
 #include "meta/backup/change_log.h"
 #include "meta/backup/keys.h"
+#include "meta/layout/allocation_table.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/release_holds.h"
 
@@ -12,8 +13,6 @@ namespace {
 
 constexpr Duration kUpgradeGracePeriod = 1h;
 constexpr Duration kMaxRoundDuration = 1min;
-constexpr const char* kLossCause =
-    "lost or damaged disks had too many fragments of one of its segments, unless they return";
 constexpr const char* kRollbackCause =
     "an accepted rollback has freed the bytes of the lost changes";
 
@@ -160,7 +159,7 @@ Result<pb::Empty> set_backup_loss(CommandContext& context,
   // If this state is an old copy, the archive has later cuts, of which this shard knows nothing.
   const uint64_t last_index = state.last_cut_index() != 0 ? state.last_cut_index() : context.index;
   *state.mutable_loss_mark() = make_mark(context, state, state.loss_mark(), last_index,
-                                         request.has_loss() ? kLossCause : "");
+                                         std::string(select_loss_cause(context.store, request)));
   return store_state(context, state);
 }
 
@@ -230,6 +229,11 @@ void register_backup_commands(Registry& registry) {
   registry.add_command(op::kExpireBackup, expire_backup);
   registry.add_command(op::kTrimChangeLog, trim_change_log);
   registry.add_command(op::kDetachArchiver, detach_archiver);
+}
+
+std::string_view select_loss_cause(const Reader& store, const pb::SetBackupLossRequest& request) {
+  if (request.has_loss()) return has_damaged_held_allocation(store) ? kDamageCause : kLossCause;
+  return request.is_degraded() ? kDegradedCause : "";
 }
 
 pb::BackupState load_backup_state(const Reader& store) {

@@ -18,6 +18,10 @@ class LossScan {
   /// Takes a bounded step. Returns false once the scan has ended.
   bool continue_scan(const Reader& store, const ClusterView& cluster);
   bool has_found_loss() const { return std::ssize(unattributed_depots_) > min_spare_count_; }
+  /// Returns whether any held fragment is lost or damaged.
+  bool has_found_degradation() const {
+    return !lost_masks_.empty() || !unattributed_depots_.empty();
+  }
 
  private:
   std::set<DepotId> remaining_depots_;  ///< After them comes the index of damaged allocations.

@@ -89,14 +89,13 @@ Status save_outdated_marker(const MetaConfig& config, uint64_t cluster_id, Shard
 }
 
 Result<std::string> find_outdated_cause(const MetaConfig& config, const pb::RestorePoint& point,
-                                        const std::set<ShardId>& shards) {
-  for (const pb::ArchivedShard& shard : point.shards()) {
-    if (!shards.contains(shard.shard())) continue;
-    for (const std::string_view name : {kReleaseMarkerName, kLossMarkerName}) {
-      const pb::OutdatedMark mark =
-          TRY(load_marker(get_marker_path(config, name, shard.shard()), point.cluster_id()));
-      if (covers_restore_point(mark, name == kReleaseMarkerName, point, shard)) return mark.cause();
-    }
+                                        ShardId shard) {
+  for (const std::string_view name : {kReleaseMarkerName, kLossMarkerName}) {
+    const pb::OutdatedMark mark =
+        TRY(load_marker(get_marker_path(config, name, shard), point.cluster_id()));
+    if (covers_restore_point(mark, name == kReleaseMarkerName, point,
+                             point.shards(static_cast<int>(shard))))
+      return mark.cause();
   }
   return std::string();
 }

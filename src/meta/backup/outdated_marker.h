@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "common/config.h"
 #include "meta/store/store.h"
 #include "proto/backup.pb.h"
@@ -15,9 +13,9 @@ namespace exnode::meta {
 Status save_outdated_marker(const MetaConfig& config, uint64_t cluster_id, ShardId shard,
                             uint64_t command_index, const Reader& store);
 
-/// Returns why one of `shards` of `point` is outdated according to the node of `config`, or an
-/// empty string.
+/// Returns why `shard` of `point` is outdated according to the node of `config`, or an empty
+/// string. The cause is refutable only if the node knows of no other.
 Result<std::string> find_outdated_cause(const MetaConfig& config, const pb::RestorePoint& point,
-                                        const std::set<ShardId>& shards);
+                                        ShardId shard);
 
 }  // namespace exnode::meta

@@ -74,6 +74,15 @@ void scan_damaged_held_allocations(const Reader& store, DepotId start_depot, All
              });
 }
 
+bool has_damaged_held_allocation(const Reader& store) {
+  bool has_damage = false;
+  scan_damaged_held_allocations(store, 0, 0, [&](DepotId, AllocationId) {
+    has_damage = true;
+    return false;
+  });
+  return has_damage;
+}
+
 pb::AllocationStatuses check_allocations(const Reader& store, ShardId shard, DepotId depot,
                                          std::span<const AllocationId> allocations) {
   pb::AllocationStatuses statuses;
@@ -165,11 +174,7 @@ void AllocationEditor::drop(const pb::SegmentRecord& record, uint32_t index) {
 size_t AllocationEditor::release_held(uint64_t log_index, AllocationId first_allocation) {
   const Key key = make_layout_key(LayoutTable::kHeldAllocations, log_index, first_allocation);
   const auto held = context_.store.load<pb::HeldAllocations>(key).value_or(pb::HeldAllocations());
-  bool has_damage = false;
-  scan_damaged_held_allocations(context_.store, 0, 0, [&](DepotId, AllocationId) {
-    has_damage = true;
-    return false;
-  });
+  const bool has_damage = has_damaged_held_allocation(context_.store);
   for (const auto& entry : held.entries()) {
     if (has_damage) {
       context_.store.erase(

@@ -43,6 +43,7 @@ void mark_held_allocation_damaged(CommandContext& context, DepotId depot, Alloca
 /// Visits those allocations from `start` of `start_depot` on, until `visitor` returns false.
 void scan_damaged_held_allocations(const Reader& store, DepotId start_depot, AllocationId start,
                                    absl::FunctionRef<bool(DepotId, AllocationId)> visitor);
+bool has_damaged_held_allocation(const Reader& store);
 
 /// Classifies `allocations` of `depot`. A release that any snapshot states is permanent (I6), as a
 /// record is created only together with its ID.

@@ -99,8 +99,9 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
     const auto record = find_allocation(context.store, request.depot(), allocation);
     if (!record) continue;
     if (is_held(*record)) {
-      // The lost changes may have released it.
-      if (!load_lineage(context.store).is_rolled_back())
+      // The lost changes may have released one that the depot lacks.
+      if (std::ranges::count(request.stored_allocations(), allocation) != 0 ||
+          !load_lineage(context.store).is_rolled_back())
         mark_held_allocation_damaged(context, request.depot(), allocation);
       continue;
     }

@@ -5,8 +5,8 @@ import pytest
 from backups import (ARCHIVER, create_released_cluster, destroy_metadata, erase_data_directory,
                      get_status, list_names, upgrade_processes, wait_for_format_version,
                      wait_for_restore_point)
-from support import (KIB, check_precondition, find_read_error, known_bug, make_content,
-                     make_depot_option, wait_until)
+from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
+                     wait_until)
 
 OPTIONS = ("--no-throttle", "--depot-capacity=128MiB", "--archiver", "--migrators=1",
            "--meta-nodes=1", "--meta-shards=1", make_depot_option(3))
@@ -54,7 +54,6 @@ def test_depot_outage_before_metadata_loss_keeps_backup_valid(cluster, stopped_c
     assert result.returncode == 0, result.stderr
 
 
-@known_bug("NB4", is_race=True)
 def test_outage_of_a_minority_of_depots_keeps_backup_valid(cluster):
     cluster.create(*OPTIONS[:-1], make_depot_option(7))
     path = archive_file(cluster)

@@ -1,17 +1,16 @@
-"""NB10: a backup that `status` calls valid survives one disk that fails with the metadata."""
+"""NB10: a backup that `status` calls valid is refused if a further disk fails with the metadata."""
 
 import pytest
 
 from backups import (ARCHIVER, destroy_metadata, erase_data_directory, get_status, list_problems,
                      wait_for_restore_point)
-from support import (KIB, check_precondition, find_read_error, known_bug, make_content,
-                     make_depot_option, wait_until)
+from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
+                     wait_until)
 
 
-@known_bug("NB10", is_race=True)
 @pytest.mark.parametrize("is_archiver_stopped", [pytest.param(True, id="stopped_archiver"),
                                                  pytest.param(False, id="control_running")])
-def test_backup_after_two_repairs_survives_one_lost_disk(cluster, is_archiver_stopped):
+def test_restore_after_two_repairs_and_a_lost_disk_gives_no_unreadable_file(cluster, is_archiver_stopped):
     def is_repaired():
         fragments = cluster.query_json("show", path)["segments"][0]["fragments"]
         return (name not in [fragment["depot"] for fragment in fragments]
@@ -37,7 +36,7 @@ def test_backup_after_two_repairs_survives_one_lost_disk(cluster, is_archiver_st
 
     result = cluster.run_exnode("cluster", "restore", cluster.directory, check=False)
     if result.returncode != 0:
-        check_precondition("outdated" in result.stderr, f"stderr={result.stderr!r}")
+        assert is_archiver_stopped and "outdated" in result.stderr, result.stderr
         return
     for process_name in cluster.get_processes():
         if process_name not in names:

@@ -27,7 +27,7 @@ class DataServiceTest : public StoreFixture {
   void start_service(rpc::Role client_role = rpc::Role::kMount) {
     config_.data_dir = get_directory();
     store_->enable_bound_checksums();
-    service_.emplace(config_, *store_,
+    service_.emplace(config_, DiskIdentity(), *store_,
                      rpc::Credentials::issue(authority_, "depot", rpc::Role::kDepot).value());
     ASSERT_TRUE(service_->listen("127.0.0.1:0"));
     service_->set_membership(kDepotId, map_);

@@ -4,6 +4,8 @@
 
 #include "meta/backup/backup_state.h"
 #include "meta/backup/module.h"
+#include "meta/layout/allocation_table.h"
+#include "protocol/operations/lineage.h"
 #include "support/layout_cluster.h"
 
 namespace exnode::meta {
@@ -111,6 +113,21 @@ TEST_F(ReleaseHoldsTest, HoldsAReplacedFragmentAndIgnoresItsDamage) {
 
   expect_hold(1, 3);
   EXPECT_THAT(list_index(scan_damaged_segments), IsEmpty());
+}
+
+TEST_F(ReleaseHoldsTest, RolledBackShardRecordsCorruptionButNoAbsenceOfAHeldAllocation) {
+  const pb::Segment segment = overwrite_file();
+  run_lease_period();
+  ASSERT_TRUE(call(op::kRecordRollback, {}));
+  pb::ReportDamageRequest absence;
+  absence.set_depot(segment.fragments(0).depot());
+  absence.add_allocations(segment.fragments(0).allocation());
+  ASSERT_TRUE(call(op::kReportDamage, absence));
+  EXPECT_FALSE(has_damaged_held_allocation(get_store()));
+
+  depots[segment.fragments(1).depot()].mark_damaged(segment.fragments(1).allocation());
+  run_lease_period();
+  EXPECT_TRUE(has_damaged_held_allocation(get_store()));
 }
 
 TEST_F(ReleaseHoldsTest, IsOutdatedFromTheHoldLimitUntilALaterRestorePointIsStored) {
