@@ -10,7 +10,7 @@ from support import (KIB, check_precondition, find_read_error, make_content, mak
 
 @pytest.mark.parametrize("is_archiver_stopped", [pytest.param(True, id="stopped_archiver"),
                                                  pytest.param(False, id="control_running")])
-def test_restore_after_two_repairs_and_a_lost_disk_gives_no_unreadable_file(cluster, is_archiver_stopped):
+def test_restore_after_two_repairs_gives_no_unreadable_file(cluster, is_archiver_stopped):
     def is_repaired():
         fragments = cluster.query_json("show", path)["segments"][0]["fragments"]
         return (name not in [fragment["depot"] for fragment in fragments]
