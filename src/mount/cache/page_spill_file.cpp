@@ -12,10 +12,20 @@
 
 namespace exnode::mount {
 
-std::unique_ptr<PageSpillFile> PageSpillFile::create_file() {
+Result<FileDescriptor> open_spill_file() {
   const char* directory = secure_getenv("TMPDIR");
-  auto file = open_file(directory != nullptr && *directory != '\0' ? directory : "/var/tmp",
-                        O_TMPFILE | O_EXCL | O_RDWR);
+  return open_file(directory != nullptr && *directory != '\0' ? directory : "/var/tmp",
+                   O_TMPFILE | O_EXCL | O_RDWR);
+}
+
+uint64_t get_available_bytes(const FileDescriptor& file) {
+  struct statvfs usage{};
+  fstatvfs(file.get(), &usage);
+  return usage.f_bavail * usage.f_frsize;
+}
+
+std::unique_ptr<PageSpillFile> PageSpillFile::create_file() {
+  auto file = open_spill_file();
   if (file) return std::make_unique<PageSpillFile>(std::move(*file), sysconf(_SC_PHYS_PAGES));
   spdlog::warn("no temporary file for the page copies of large mappings; set TMPDIR: {}",
                file.error());
@@ -34,9 +44,7 @@ PageSpillFile::Groups::iterator PageSpillFile::remove_group(Groups::iterator ent
 
 PageSpillFile::Group& PageSpillFile::find_or_add_group(const GroupKey& key) {
   if (!eviction_queue_.empty() && eviction_queue_.back() == key) return groups_.at(key);
-  struct statvfs usage{};
-  fstatvfs(file_.get(), &usage);
-  const uint64_t available_count = page_count_ + usage.f_bavail * usage.f_frsize / get_page_size();
+  const uint64_t available_count = page_count_ + get_available_bytes(file_) / get_page_size();
   while (!groups_.empty() &&
          page_count_ + kGroupPageCount > std::min(max_page_count_, available_count / 2)) {
     remove_group(groups_.find(eviction_queue_.front()));

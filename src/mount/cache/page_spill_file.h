@@ -13,11 +13,16 @@
 
 namespace exnode::mount {
 
+/// Creates an unnamed file in TMPDIR or /var/tmp.
+Result<FileDescriptor> open_spill_file();
+/// Of the file system of `file`; 0 if that is unknown.
+uint64_t get_available_bytes(const FileDescriptor& file);
+
 /// Keeps pages in an unnamed local file. Beyond its capacity, or half of the space that is
 /// available to it, it removes those that were added first. Thread-safe; every call may block.
 class PageSpillFile {
  public:
-  /// Uses TMPDIR or /var/tmp, with the size of the host's memory as the capacity, since the kernel
+  /// Uses open_spill_file, with the size of the host's memory as the capacity, since the kernel
   /// caches no more pages than that. Logs a failure, and returns null.
   static std::unique_ptr<PageSpillFile> create_file();
 

@@ -35,17 +35,22 @@ void serve_write(WriteHandler handler, fuse_req_t fuse_request, fuse_ino_t inode
   auto request = std::make_unique<Request>(fuse_request);
   const Status first_status = handler(*request, inode, data, size, offset, info);
   const Transfer write = make_write_transfer(inode, offset, size, *info);
-  std::shared_ptr<void> admission;
+  std::unique_ptr<DeferredWriteLimit::Copy> copy;
   if (requires_retry(first_status) && request->inspector.find_transfer(write))
-    admission = request->mount.deferred_writes.admit_write(request->caller.uid, inode, size);
-  if (!admission) return request->finish(first_status);
-  auto repeat_write = [handler, inode, offset, bytes = std::string(data, size), info = *info,
-                       position = detach_write(),
-                       admission = std::move(admission)](Request& deferred) mutable -> Status {
+    copy = request->mount.deferred_writes.admit_write(request->caller.uid, inode, {data, size});
+  if (!copy) return request->finish(first_status);
+  auto repeat_write = [handler, inode, offset, info = *info, position = detach_write(),
+                       copy = std::move(copy)](Request& deferred) mutable -> Status {
     attach_write(position);
     if (deferred.get_stop_token().stop_requested())
       return make_error(ErrorCode::kCancelled, "write cancelled");
-    Status status = handler(deferred, inode, bytes.data(), bytes.size(), offset, &info);
+    // Spares each futile attempt the read of its bytes.
+    Status status =
+        copy->is_spilled() ? get_handle<OpenFile>(&info).contents->check_waiter_limit() : Status();
+    if (status) {
+      const Buffer bytes = TRY(copy->read_bytes());
+      status = handler(deferred, inode, bytes.data(), bytes.size(), offset, &info);
+    }
     if (requires_retry(status)) detach_write();
     return status;
   };

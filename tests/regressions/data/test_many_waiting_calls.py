@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 from small_cluster import suspend_processes
-from support import (MIB, capture_error, check_precondition, make_depot_option, open_new_files,
-                     set_descriptor_limit, wait_until)
+from support import (MIB, capture_error, check_precondition, make_content, make_depot_option,
+                     open_new_files, set_descriptor_limit, wait_until)
 
 PID_MAX = int(Path("/proc/sys/kernel/pid_max").read_text())
 
@@ -130,10 +130,12 @@ def test_killed_deferred_write_has_no_effect(cluster):
     assert (cluster.mounts[1] / "file").read_bytes() == b"later"
 
 
-@pytest.mark.xfail(reason="K48: deferred writes get a share of dirty_limit", strict=False)
 def test_deferred_writes_exceed_dirty_limit(cluster):
     create_small_cluster(cluster)
     descriptors = [open_synchronous_file(cluster.mounts[0] / str(index)) for index in range(48)]
     with exhaust_waiter_limit(cluster, get_depot_pid(cluster)) as executor:
-        errors = executor.map(lambda value: capture_error(os.write, value, bytes(MIB)), descriptors)
+        errors = executor.map(lambda index: capture_error(
+            os.write, descriptors[index], make_content(index, MIB - index)), range(48))
     assert set(errors) == {None}
+    for index in range(48):
+        assert (cluster.mounts[1] / str(index)).read_bytes() == make_content(index, MIB - index)
