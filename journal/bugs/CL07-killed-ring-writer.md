@@ -15,7 +15,12 @@ If only the ring has the file, no FLUSH comes. Such a write carries a `pidfd` of
 An independent, model-run test then broke the first rule for a thread that had already exited, which was to watch the file's opener: a live parent kept a dead worker's writes (NW2), and a dead one
 cancelled a live process's (NW3). The mount now reads the process before a limit's delay. Otherwise it uses the [write's lock owner](NW3-cancelled-write-of-exited-thread.md).
 
-**What remains.** Writes that wait longer than that during an `execve` of their process, and a ring's own file if the mount cannot see the process.
+**What remains.** Writes that wait longer than that during an `execve` by another thread of their process, on a kernel that flushes under `exec_update_lock`. Also a ring's own file if the mount cannot see the process:
+its exit then sends no request, and RELEASE follows only the last write's reply, so no mount can learn of it in time.
+
+**Attempt for `execve` ([patch](../patches/CL7.patch)).** That FLUSH cancels the writes that have yet to store their bytes, and waits for those that are storing, which inspect no caller. It was not kept, since no
+available kernel showed the bug, so nothing could show that the patch works. Its test passed without it on Linux 7.3, 6.1.170 and 6.1.197. On 7.3 the stack showed why: `do_close_on_exec_flush` runs before the program is replaced, so the FLUSH
+waits as a `close` does. 6.1.197 waited likewise; 6.1.170 was not traced.
 
 **Test.** `test_killed_ring_writer.py`, `test_inherited_ring_file.py` and `test_aio_after_opener_exit.py` in `tests/regressions/mount/`.
 

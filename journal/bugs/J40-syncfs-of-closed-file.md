@@ -6,8 +6,10 @@
 
 **Fix.** It also keeps the cause for each user whose writable handle was open at a loss, until that user's next `syncfs`.
 
-**What remains.** A restart of the mount keeps only the one report for the next caller, and each file's own.
+**Second fix.** That record was only in memory, so after a restart any user could take the one report. It is now in the loss log, as two further events without a last inode, which an older program ignores (reasoned).
 
-**Test.** `test_other_user_does_not_take_report_of_closed_file` in `tests/regressions/mount/test_syncfs.py`.
+**What remains.** The log ends once each file's own `fsync` has reported its loss. A restart after that forgets the users too.
 
-**Cost.** One entry for each such user.
+**Test.** `test_other_user_does_not_take_report_of_closed_file` in `tests/regressions/mount/test_syncfs.py`, with and without restarts.
+
+**Cost.** One entry for each such user, and one record for each such handle.

@@ -142,12 +142,13 @@ class HandleTable {
     file.syncfs_loss_count = file.contents->get_loss_count();
     files_.emplace(file.identity.inode, &file);
   }
-  void remove_opening(const OpenFile& file) {
+  /// Passes the report that syncfs owes the handle's user on to `file_io`.
+  void remove_opening(const OpenFile& file, client::FileIo& file_io) {
     const std::lock_guard lock(mutex_);
     files_.erase({file.identity.inode, &file});
     if (!file.access.can_write) return;
-    if (Status status = file.contents->check_losses(file.syncfs_loss_count); !status)
-      closed_losses_[file.user] = std::move(status);
+    if (const Status status = file.contents->check_losses(file.syncfs_loss_count); !status)
+      file_io.add_user_loss(file.user, status.error());
   }
   std::vector<Opening> list_openings(InodeId inode) {
     std::vector<Opening> openings;
@@ -214,11 +215,9 @@ class HandleTable {
   }
   /// For syncfs. Fails if a writable handle of `user` was open at a loss: until a call with
   /// `is_report`, and while that handle is open and has received no error.
-  Status check_user_losses(uid_t user, bool is_report) {
+  Status check_user_losses(uid_t user, bool is_report, client::FileIo& file_io) {
     const std::lock_guard lock(mutex_);
-    const auto closed_loss = closed_losses_.find(user);
-    Status status = closed_loss != closed_losses_.end() ? closed_loss->second : Status();
-    if (is_report) closed_losses_.erase(user);
+    Status status = file_io.check_user_loss(user, is_report);
     for (const auto& [inode, file] : files_) {
       if (file->user != user || !file->access.can_write) continue;
       const uint64_t known_count = file->syncfs_loss_count;
@@ -249,7 +248,6 @@ class HandleTable {
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Handle>> handles_;
   absl::btree_set<std::pair<InodeId, const OpenFile*>> files_;
-  absl::flat_hash_map<uid_t, Status> closed_losses_;  ///< For check_user_losses.
 };
 
 template <typename Type>

@@ -264,6 +264,14 @@ class FileTable final : public FileIo {
                                                       [&] { return is_result_ignored(options); });
   }
 
+  void add_user_loss(uid_t user, const Error& cause) override {
+    context_.unreported_losses.add_user(user, cause);
+  }
+
+  Status check_user_loss(uid_t user, bool is_report) override {
+    return context_.unreported_losses.check_user(user, is_report);
+  }
+
   Status wait_for_visibility(InodeId inode, std::stop_token stop_token, Duration timeout) override {
     const auto writer = find_writer(inode);
     return writer ? writer->wait_for_visibility(stop_token, Clock::now() + timeout) : Status();

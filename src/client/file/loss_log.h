@@ -24,6 +24,8 @@ class LossLog {
     // These have no `last_inode`, so a program that does not know them ignores them.
     kFilterWord = 6,     ///< `first_inode` has the bits, and `posix_errno` their word's index.
     kFilteredRange = 7,  ///< The next record includes only the IDs in that filter.
+    kUserLoss = 8,       ///< `first_inode` is the user whose next syncfs must fail.
+    kUserReport = 9,     ///< That call has failed.
   };
   /// The stored format, in the host's byte order.
   struct Record {

@@ -78,6 +78,21 @@ Status UnreportedLosses::check_all_files(uint64_t known_count,
       Error{last_cause_.code, "an earlier write was not saved", last_cause_.posix_errno});
 }
 
+void UnreportedLosses::add_user(uid_t user, const Error& cause) {
+  const std::lock_guard lock(mutex_);
+  commit_record(make_record(Event::kUserLoss, {cause.code, cause.posix_errno}, user, 0));
+}
+
+Status UnreportedLosses::check_user(uid_t user, bool is_report) {
+  const std::lock_guard lock(mutex_);
+  if (is_log_shared_) read_log();
+  const auto entry = user_causes_.find(user);
+  if (entry == user_causes_.end()) return {};
+  const Cause cause = entry->second;
+  if (is_report) commit_record(make_record(Event::kUserReport, {}, user, 0));
+  return std::unexpected(Error{cause.code, "an earlier write was not saved", cause.posix_errno});
+}
+
 LossLog::Record UnreportedLosses::make_record(Event event, const Cause& cause, InodeId first_inode,
                                               InodeId last_inode) {
   return {event, std::to_underlying(cause.code), cause.posix_errno, first_inode, last_inode};
@@ -94,6 +109,12 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
     return;
   }
   const Cause cause{static_cast<ErrorCode>(record.error_code), record.posix_errno};
+  if (record.event == Event::kUserLoss || record.event == Event::kUserReport) {
+    const auto user = static_cast<uid_t>(record.first_inode);
+    user_causes_.erase(user);
+    if (record.event == Event::kUserLoss) user_causes_[user] = cause;
+    return;
+  }
   if (record.event != Event::kLoss) limit_range_count();
   exclude_inode(record.last_inode);
   if (record.first_inode < record.last_inode) {
@@ -150,8 +171,10 @@ std::vector<LossLog::Record> UnreportedLosses::make_snapshot() const {
     records.push_back(make_record(kReportEvents.at(std::to_underlying(range.report_level)),
                                   range.cause, range.first_inode, last_inode));
   }
-  if (!records.empty() && syncfs_report_count_ == loss_count_)
-    records.push_back({Event::kSyncfsReport});
+  if (records.empty()) return records;
+  if (syncfs_report_count_ == loss_count_) records.push_back({Event::kSyncfsReport});
+  for (const auto& [user, cause] : user_causes_)
+    records.push_back(make_record(Event::kUserLoss, cause, user, 0));
   return records;
 }
 

@@ -52,6 +52,10 @@ class UnreportedLosses {
   /// Fails with the last cause if add_file was called over `known_count` times. Then raises the
   /// count of reports, unless `is_result_ignored` returns true.
   Status check_all_files(uint64_t known_count, absl::FunctionRef<bool()> is_result_ignored);
+  /// Makes check_user fail with `cause` until a call with `is_report`. A successor inherits that
+  /// only while the loss of some file is unreported.
+  void add_user(uid_t user, const Error& cause);
+  Status check_user(uid_t user, bool is_report);
 
  private:
   /// An Error without its message, which was logged.
@@ -102,6 +106,7 @@ class UnreportedLosses {
   size_t snapshot_record_count_ = 0;
   TimePoint log_retry_time_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
+  absl::btree_map<uid_t, Cause> user_causes_;
   BloomFilter joined_inodes_{kFilterBitsPerRange * max_range_count_};
 };
 

@@ -115,7 +115,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
   mount.access_times.remove_handle(inode, file.updates_atime);
   if (file.access.can_write) mount.superblock_pin.remove_writer();
   mount.append_buffer.remove_handle(file);
-  mount.handles.remove_opening(file);
+  mount.handles.remove_opening(file, *mount.file_io);
   mount.handles.destroy_handle(info);
   mount.open_inodes.release(inode);
 }
@@ -428,7 +428,8 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
     request.mount.self_client.answer_flush(request.caller.pid, file.contents->has_pending_loss());
     return {};
   }
-  if (file.access.can_write) record_descriptor_close(request, file, info->lock_owner);
+  const bool is_exit = file.access.can_write && request.inspector.is_in_exit();
+  if (file.access.can_write && !is_exit) record_descriptor_close(request, file, info->lock_owner);
   file.has_closed_descriptor = true;
   pb::FileLock unlock;
   unlock.set_owner(info->lock_owner);
@@ -436,6 +437,7 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   const bool releases_lock = request.mount.locks.is_release(file.identity, unlock);
   if (file.access.can_write || releases_lock)
     TRY(wait_for_unanswered_writes(request, file.identity.inode, info->lock_owner));
+  if (is_exit) forget_owner(file, info->lock_owner);
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;

@@ -23,18 +23,23 @@ void record_owner(OpenFile& file, uint64_t owner, pid_t process) {
 }
 
 /// For a write whose thread has exited. Returns its process, 0 if that process's exit waits for the
-/// write, and nullopt if neither is known. Requires the mutex of `file.submitters`.
+/// write, and nullopt if neither is known. `lock` holds the mutex of `file.submitters`.
 std::optional<pid_t> find_owner_process(const MountState& mount, const OpenFile& file,
-                                        uint64_t owner) {
+                                        uint64_t owner, std::unique_lock<std::mutex>& lock) {
   const auto& submitters = file.submitters;
   if (const auto entry = submitters.processes.find(owner); entry != submitters.processes.end())
     return entry->second;
   // Without a close, no other process has the file.
   if (!file.has_closed_descriptor) return file.opening_thread;
+  if (submitters.has_forgotten_owners) return std::nullopt;
   // The owner has closed no descriptor, so it still has one, unless it has only inherited a ring.
-  if (!submitters.has_forgotten_owners && has_open_descriptor(mount.device, file.identity.inode))
-    return 0;
-  return std::nullopt;
+  // The search can wait for an execve, whose FLUSH needs the mutex.
+  lock.unlock();
+  const bool has_descriptor = has_open_descriptor(mount.device, file.identity.inode);
+  lock.lock();
+  if (const auto entry = submitters.processes.find(owner); entry != submitters.processes.end())
+    return entry->second;
+  return has_descriptor ? std::optional(0) : std::nullopt;
 }
 
 }  // namespace
@@ -51,13 +56,16 @@ void detect_ring_registration(const Request& request, OpenFile& file, const Tran
 }
 
 void record_descriptor_close(const Request& request, OpenFile& file, uint64_t owner) {
-  // After an exit, another process can get the same lock owner.
-  const pid_t process = request.inspector.is_in_exit() ? 0
-                        : request.caller.pid == file.opening_thread
+  const pid_t process = request.caller.pid == file.opening_thread
                             ? file.opening_thread
                             : request.inspector.get_process_id();
   const std::lock_guard lock(file.submitters.mutex);
   if (process != 0) record_owner(file, owner, process);
+}
+
+void forget_owner(OpenFile& file, uint64_t owner) {
+  const std::lock_guard lock(file.submitters.mutex);
+  file.submitters.processes.erase(owner);
 }
 
 client::CancellationCheck watch_submitter(const Request& request, OpenFile& file, uint64_t owner) {
@@ -65,9 +73,9 @@ client::CancellationCheck watch_submitter(const Request& request, OpenFile& file
   if (process == 0) process = request.inspector.get_process_id();
   if (process == 0 && !request.inspector.is_asleep()) return nullptr;  // It is hidden.
   auto& submitters = file.submitters;
-  const std::lock_guard lock(submitters.mutex);
+  std::unique_lock lock(submitters.mutex);
   if (process == 0) {
-    const std::optional<pid_t> owner_process = find_owner_process(request.mount, file, owner);
+    const auto owner_process = find_owner_process(request.mount, file, owner, lock);
     if (!owner_process) return std::make_shared<const std::function<bool()>>([] { return true; });
     process = *owner_process;
   }

@@ -14,6 +14,8 @@ void detect_ring_registration(const Request& request, OpenFile& file, const Tran
 
 /// For a FLUSH with the lock owner `owner`, whose exit may then send no further one.
 void record_descriptor_close(const Request& request, OpenFile& file, uint64_t owner);
+/// For the FLUSH of an exit, once its writes have ended. Another process can then get `owner`.
+void forget_owner(OpenFile& file, uint64_t owner);
 
 /// For a write of `owner` on a handle with `may_close_without_flush`, for which an exit may not
 /// wait. Returns a check of whether the caller's process has exited, or null if that process is not

@@ -34,7 +34,8 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
                                                    {.is_result_ignored = is_result_ignored});
   // Linux tells each descriptor that was open at a loss, but this request names none.
   Status user_status = request.mount.handles.check_user_losses(request.caller.uid,
-                                                               /*is_report=*/!is_result_ignored());
+                                                               /*is_report=*/!is_result_ignored(),
+                                                               *request.mount.file_io);
   return status ? user_status : status;
 }
 

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster, get_pids, resume_processes, suspend_mount
-from support import USER_ID, check_precondition, libc, run_workers, wait_until
+from support import USER_ID, check_precondition, get_worker_cpu, libc, run_workers, wait_until
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE, BLOCK_SIZE = 1, 1 << 20
@@ -71,3 +71,29 @@ def test_write_completes_after_children_have_exited(cluster, writer_count):
     suspend_mount(pid)
     assert write_from_exiting_thread(descriptor, buffer,
                                      lambda: resume_processes(pid)) == BLOCK_SIZE
+
+
+def test_write_completes_with_lock_owner_of_exited_process(cluster):
+    """On one CPU, each child gets the address of its predecessor's table of descriptors."""
+    mount, = create_small_cluster(cluster, mount_count=1)
+    pid = get_pids(cluster)["mount0"]
+    (mount / "file").write_bytes(bytes(4 * BLOCK_SIZE))
+    descriptor = os.open(mount / "file", os.O_WRONLY | os.O_DIRECT)
+    os.sched_setaffinity(0, {get_worker_cpu()})
+
+    def write_during_pause():
+        suspend_mount(pid)
+        return write_from_exiting_thread(descriptor, mmap.mmap(-1, BLOCK_SIZE),
+                                         lambda: resume_processes(pid)) != BLOCK_SIZE
+
+    def run_child(function):
+        if (child := os.fork()) == 0:
+            try:
+                os._exit(bool(function()))
+            finally:
+                os._exit(2)
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+    for _ in range(5):
+        run_child(lambda: os.close(os.dup(descriptor)))
+        assert run_child(write_during_pause) == 0

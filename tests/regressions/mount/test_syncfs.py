@@ -63,14 +63,20 @@ def test_syncfs_reports_lost_write_once(cluster):
 
 
 @needs_syncfs_request
-def test_other_user_does_not_take_report_of_closed_file(cluster):
+@pytest.mark.parametrize("has_restarts", [False, True])
+def test_other_user_does_not_take_report_of_closed_file(cluster, has_restarts):
     cluster.create("--no-throttle", make_depot_option(ssd=4))
     path = create_file(cluster.mounts[0] / "file", b"old\n", USER_ID)
     cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 4)
     time.sleep(2)
     run_command("bash", "-c", 'echo new >> "$0"', path, user=USER_ID, check=False)
-    exit_codes = [run_command("sync", "-f", cluster.mounts[0], user=user, check=False).returncode
-                  for user in (USER_ID + 1, USER_ID + 2, USER_ID, USER_ID)]
+    exit_codes = []
+    for user in USER_ID + 1, USER_ID + 2, USER_ID, USER_ID:
+        result = run_command("sync", "-f", cluster.mounts[0], user=user, check=False)
+        exit_codes.append(result.returncode)
+        if has_restarts:
+            cluster.stop_processes("mount0")
+            cluster.start_process("mount0")
     assert exit_codes == [1, 0, 1, 0]
 
 
