@@ -10,6 +10,10 @@
 
 **What remains.** A check whose thread gets no CPU for 10 s between its two steps.
 
+**Why the timeout stays.** `acl_permission_check` (`fs/namei.c`) copies the mode and then calls `fuse_get_acl`, without a lock that a notification or a walk could wait for. Since Linux 6.2, `getxattr` calls the same
+function, so the two GETXATTR requests are equal. After any delay, `ENODATA` may therefore complete an old check, and the three-entry ACL may be a wrong answer to `getxattr`. Without the timeout, that wrong answer and the
+cost below would last until the kernel forgets the inode, after each narrowing `chmod` of a file with extended attributes.
+
 **Test.** `tests/regressions/names/test_access_beside_acl_removal.py`.
 
 **Cost.** For those 10 s, each permission check of that inode sends two requests.

@@ -42,13 +42,13 @@ Status reply_with_value(Request& request, std::string_view value, size_t capacit
 }
 
 /// An ACL takes precedence over the mode that a permission check has read earlier. So if that mode
-/// may be too wide, the reply is the ACL that equals the current mode.
+/// may be outdated, the reply is the ACL that equals the current mode.
 Status reply_for_absent_acl(Request& request, InodeId inode, size_t capacity) {
   MountState& mount = request.mount;
   if (!mount.former_modes.may_have_had_acl(inode)) return make_posix_error(ENODATA);
   const auto [record, acl] = TRY(get_access_state(request, inode));
   if (acl) return reply_with_value(request, *acl, capacity);
-  if (!mount.former_modes.has_wider_mode(record)) return make_posix_error(ENODATA);
+  if (!mount.former_modes.has_other_mode(record)) return make_posix_error(ENODATA);
   // The kernel would cache this reply for all users, unless an invalidation overlaps its request
   // (__get_acl in fs/posix_acl.c).
   mount.pages.invalidate_attributes(inode);

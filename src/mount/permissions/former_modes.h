@@ -12,7 +12,7 @@
 namespace exnode::mount {
 
 /// The kernel's permission check reads an inode's mode, and then asks for its ACL. If there is none
-/// by then, the mode decides alone, although an ACL may have restricted it. This class remembers
+/// by then, the mode decides alone, although an ACL may have overridden it. This class remembers
 /// the modes that the kernel has received while their inodes could have an ACL. Thread-safe.
 class FormerModes {
  public:
@@ -20,15 +20,15 @@ class FormerModes {
   void record_reply(const pb::Inode& record);
   void forget_inode(InodeId inode);
 
-  /// Returns whether a check in progress may hold such a mode that gives more than that of
-  /// `record` to the group or to others.
-  bool has_wider_mode(const pb::Inode& record);
+  /// Returns whether a check in progress may hold such a mode that differs from that of
+  /// `record` for the group or others.
+  bool has_other_mode(const pb::Inode& record);
   /// Returns whether the kernel has received any such mode of `inode`, however long ago.
   bool may_have_had_acl(InodeId inode);
 
  private:
   struct State {
-    uint32_t last_bits = 0;    ///< Of the last reply, or 0 if no ACL can have restricted them.
+    uint32_t last_bits = 0;    ///< Of the last reply, or 0 if no ACL can have overridden them.
     uint32_t former_bits = 0;  ///< Of the earlier replies, until `expiry_time`.
     TimePoint expiry_time;
 
