@@ -13,9 +13,13 @@ current record. That does not depend on the source of the invalidation. The test
 
 **Rejected by reasoning.** Delaying the invalidation until the waiting replies are applied. The mount cannot see requests that it has not read yet.
 
-**What remains.** Reasoned, not reproduced: `access` and `chdir` send no further request, and an untraceable caller relies on the kernel's check. A changed group is not tracked.
-A refused LOOKUP makes the kernel drop that name, with any mounts below it, as in N9.
+**Second fix.** That left `access`, `chdir`, untraceable callers and `chgrp`, all of which a test then reproduced. The regular files were safe because their GETATTR first makes the kernel hold the current
+attributes, for the size's sake. A user's GETATTR of any other inode now does so too, by a walk, whenever the kernel's mode or owners are uncertain. It no longer matters whether the kernel ignores the reply, or who calls.
+The first fix stays for a failed walk. It now tracks the group too, and the changes that a revocation's walk records before its own reply, which it had missed.
 
-**Cost.** One probe of a hash table for each lookup and open by a user. After such a change of an inode, they check its access in the mount until the kernel forgets it. Not timed.
+**What remains (reasoned).** `access` and `chdir` if the walk cannot reach the kernel's inode: a directory that another mount has also moved, or one below a covered mount point. Also `access` of a regular file during this
+mount's `copy_file_range` or resize of it, when the kernel ignores all replies.
 
-**Test.** `test_change_during_pause_denies_waiting_open` in `tests/regressions/names/test_checks_beside_acl_changes.py`. Its four cases of directories fail without the fix.
+**Cost.** One probe of a hash table for each lookup and open by a user. After such a change of an inode, they check its access in the mount until the kernel forgets it. After another mount's change of a directory's permissions, a user's next GETATTR walks to it, and so waits for the shards of its ancestors. Not timed.
+
+**Test.** `test_change_during_pause_denies_waiting_open` in `tests/regressions/names/test_checks_beside_acl_changes.py`. Its four cases of directories fail without the fix. `test_change_during_pause_denies_waiting_checks` fails without the second.

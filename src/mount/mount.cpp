@@ -88,7 +88,13 @@ std::string make_mount_options(const MountConfig& config, bool has_block_device)
 Status prepare_mount_point(const std::filesystem::path& path) {
   struct stat status{};
   // A killed mount process leaves a disconnected mount behind. statfs is never cached.
-  if (struct statvfs usage{}; statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN) {
+  const auto find_statfs_error = [&] {
+    struct statvfs usage{};
+    return statvfs(path.c_str(), &usage) == 0 ? 0 : errno;
+  };
+  int error = find_statfs_error();
+  if (error == ECONNABORTED) error = find_statfs_error();  // It has waited for the AbortWatchdog.
+  if (error == ENOTCONN) {
     TRY(detach_fuse_mount(path / ""));  // The slash follows a symbolic link.
   }
   if (stat(path.c_str(), &status) != 0) return make_system_error("use mount_point", path.native());
@@ -302,7 +308,15 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       late_replies(session, names, pending_grants, timeouts, directory_nodes, directory_moves,
                    synchronizer, shutdown.get_token()),
       invalidator(meta, names, timeouts, directory_nodes, pages, synchronizer, late_replies, timers,
-                  shutdown.get_token()) {}
+                  shutdown.get_token()),
+      watched_files([this](InodeId inode, uint64_t size) {
+        kernel_inodes.record_hidden_size(inode, size);
+        pages.activate_file(inode);
+      }),
+      hidden_size_timer(timers.start_periodic_timer(100ms, [this] {
+        if (watched_files.take_announcement())
+          deferred_requests.post([this] { watched_files.report_hidden_sizes(); });
+      })) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(MountConfig config, std::string_view version,
                                             const std::string& snapshot_name) {

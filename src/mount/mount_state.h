@@ -74,13 +74,15 @@ struct MountState {
   LateReplies late_replies;
   CacheInvalidator invalidator;
   /// For the AbortWatchdog.
-  SharedInodeList watched_files{std::bind_front(&KernelInodes::record_hidden_size, &kernel_inodes)};
+  SharedInodeList watched_files;
   DirectoryPages directory_pages;
   SuperblockPin superblock_pin;
   HandleTable handles;
   AppendBuffer append_buffer{*this, config.dirty_limit_bytes};
   /// Runs the requests that serve_deferrable repeats. It has more threads than can be waiting.
   TaskPool deferred_requests{client::kMaxWriteWaiterCount + 64, "deferred"};
+  /// Lets the periodic check of the open files lower the sizes that the AbortWatchdog has raised.
+  rpc::Timer hidden_size_timer;
 };
 
 }  // namespace exnode::mount

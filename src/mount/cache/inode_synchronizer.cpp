@@ -4,6 +4,8 @@
 #include <future>
 #include <thread>
 
+#include "mount/cache/hidden_size.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -20,7 +22,8 @@ constexpr Duration kMaxResizeDelay = 100ms;
 /// The holder of the inode's lock may be waiting for the caller.
 constexpr Duration kMaxLockDelay = 20ms;
 constexpr Duration kLockPollInterval = 200us;
-constexpr uint64_t kHiddenSize = uint64_t{1} << 62;
+/// The names under which lower_size walks to one file.
+constexpr int kIndexAliasCount = 4;
 
 uint64_t get_xattr_version(const pb::Inode& record) {
   return record.has_xattrs() ? record.version() : 0;
@@ -153,12 +156,13 @@ void InodeSynchronizer::hide_size(InodeId inode) {
     // The periodic check tries again.
     if (completion.wait_for(client::kCacheLeaseDuration) != std::future_status::ready) return;
   }
-  // FIONREAD sends no request, and reports the low 32 bits of the size minus the file offset.
-  const uint64_t hidden_size = kHiddenSize + static_cast<uint32_t>(get_known_record(inode).size());
+  const uint64_t hidden_size = make_hidden_size(get_known_record(inode).size());
   // An open, fill or seek that follows the second check finds the size uncertain, and corrects it.
   kernel_inodes_.raise_size(inode, hidden_size, UINT64_MAX, [&](uint64_t size) {
-    if (const auto hold = pages_.try_start_hiding(inode); hold && can_hide())
+    if (const auto hold = pages_.try_start_hiding(inode); hold && can_hide()) {
+      kernel_inodes_.set_last_hidden_size(inode, size);
       pages_.raise_size(inode, size);
+    }
   });
 }
 
@@ -166,7 +170,7 @@ Status InodeSynchronizer::prepare_seek(const pb::Inode& record, const std::stop_
                                        bool waits_for_forced_reply) {
   pages_.start_seek(record.id());
   while (!synchronize_attributes(record, stop_token, waits_for_forced_reply) &&
-         kernel_inodes_.may_be_longer(record.id(), kHiddenSize - 1)) {
+         kernel_inodes_.may_be_longer(record.id(), kMinHiddenSize - 1)) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "lseek cancelled");
     std::this_thread::sleep_for(kLockPollInterval);
   }
@@ -174,7 +178,7 @@ Status InodeSynchronizer::prepare_seek(const pb::Inode& record, const std::stop_
 }
 
 bool InodeSynchronizer::is_size_hidden(InodeId inode) {
-  return kernel_inodes_.get_min_size(inode) >= kHiddenSize;
+  return kernel_inodes_.get_min_size(inode) >= kMinHiddenSize;
 }
 
 void InodeSynchronizer::drop_padding(InodeId inode, uint64_t size) {
@@ -262,15 +266,16 @@ Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_tok
 
 std::optional<bool> InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
                                                   const std::stop_token& stop_token,
-                                                  Duration timeout) {
+                                                  Duration timeout, int attempt) {
   const pb::Inode record = get_known_record(inode);
   kernel_inodes_.limit_raises(inode, record.size(), record.version());
   if (!kernel_inodes_.may_be_longer(inode, end_offset)) return true;
   if (record.size() > end_offset) return std::nullopt;
   // The walk that sets the size then waits for the pages of this READ, so only the next one
-  // returns.
-  const auto status =
-      self_client_.walk_path(self_client_.get_index_path(inode), stop_token, timeout);
+  // returns. If that was the first lookup of its name, later ones of the name wait for it too
+  // (d_alloc_parallel in fs/dcache.c).
+  const auto status = self_client_.walk_path(
+      self_client_.get_index_path(inode, attempt % kIndexAliasCount), stop_token, timeout);
   return status && std::cmp_less_equal(status->st_size, end_offset);
 }
 

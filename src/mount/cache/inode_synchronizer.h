@@ -66,8 +66,9 @@ class InodeSynchronizer {
   /// Must precede the reply to a READ of pages that has found the end of the file at `end_offset`.
   /// Lowers a larger size in the kernel, which would otherwise pad the file with zeros. Returns
   /// false unless a walk confirms that within `timeout`, and nullopt if the file has grown.
+  /// `attempt` counts the calls for that READ.
   std::optional<bool> lower_size(InodeId inode, uint64_t end_offset,
-                                 const std::stop_token& stop_token, Duration timeout);
+                                 const std::stop_token& stop_token, Duration timeout, int attempt);
   /// Spares stat that wait during a long copy to `inode`, until KernelInodes::finish_copy.
   void start_copy(InodeId inode, const std::stop_token& stop_token);
 

@@ -91,6 +91,13 @@ void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
     truncated_write = {std::exchange(last_write_end, 0), change_count};
 }
 
+void KernelInodes::Stripe::record_former_permissions(InodeId inode, const KernelAttributes& held,
+                                                     const KernelAttributes& next) {
+  if (held.mode == next.mode && held.uid == next.uid && held.gid == next.gid) return;
+  auto& former = former_permissions[inode];
+  if (former.size() < kMaxFormerPermissionCount) former.push_back(held);
+}
+
 void KernelInodes::record_reply(const struct stat& status, uint64_t version, Reply reply) {
   const InodeId inode = status.st_ino;
   const KernelAttributes attributes(status);
@@ -104,9 +111,8 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   }
   if (reply == Reply::kForced) {
     stripe.former_permissions.erase(inode);
-  } else if (state.attributes.uid != attributes.uid || state.attributes.mode != attributes.mode) {
-    auto& former = stripe.former_permissions[inode];
-    if (former.size() < kMaxFormerPermissionCount) former.push_back(state.attributes);
+  } else {
+    stripe.record_former_permissions(inode, state.attributes, attributes);
   }
   state.set_attributes(attributes, version);
   state.sweep_count = 0;
@@ -149,7 +155,8 @@ bool KernelInodes::may_hold_revoked_access(InodeId inode, mode_t mode_bits) {
   const KernelAttributes& last = state->second.attributes;
   return former->second.size() == kMaxFormerPermissionCount ||
          std::ranges::any_of(former->second, [&](const KernelAttributes& seen) {
-           return (seen.mode & ~last.mode & mode_bits) != 0 || seen.uid != last.uid;
+           return (seen.mode & ~last.mode & mode_bits) != 0 || seen.uid != last.uid ||
+                  seen.gid != last.gid;
          });
 }
 
@@ -260,10 +267,19 @@ std::optional<uint64_t> KernelInodes::find_size_before_raises(InodeId inode) {
 
 void KernelInodes::record_hidden_size(InodeId inode, uint64_t size) {
   access_state(inode, [&](State& state) {
+    state.last_hidden_size = size;
     state.add_former_size(size);
     ++state.change_count;
     state.is_certain = false;
   });
+}
+
+void KernelInodes::set_last_hidden_size(InodeId inode, uint64_t size) {
+  access_state(inode, [&](State& state) { state.last_hidden_size = size; });
+}
+
+uint64_t KernelInodes::get_last_hidden_size(InodeId inode) {
+  return access_state(inode, [](const State& state) { return state.last_hidden_size; });
 }
 
 void KernelInodes::record_smaller_size(InodeId inode, uint64_t end_offset) {
@@ -434,7 +450,10 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   });
   auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return true;
-  if (version >= entry->second.version) entry->second.set_attributes(attributes, version);
+  if (version >= entry->second.version) {
+    stripe.record_former_permissions(inode, entry->second.attributes, attributes);
+    entry->second.set_attributes(attributes, version);
+  }
   stripe.refreshing_inodes.push_back(inode);
   bool has_old_size = false;
   for (int attempt = 0; attempt < kMaxProbeCount; ++attempt) {

@@ -99,6 +99,10 @@ class KernelInodes {
   std::optional<uint64_t> find_size_before_raises(InodeId inode);
   /// The AbortWatchdog has raised the kernel's size to `size`. A reply may have lowered it since.
   void record_hidden_size(InodeId inode, uint64_t size);
+  /// Must precede any other raise to a hidden `size`.
+  void set_last_hidden_size(InodeId inode, uint64_t size);
+  /// Returns 0 if the size of `inode` has never been hidden.
+  uint64_t get_last_hidden_size(InodeId inode);
   /// Must precede a READ reply for pages that ends early, upon which the kernel may lower its size.
   /// Also follows a failed asynchronous write, whose successful parts did not raise that size.
   void record_smaller_size(InodeId inode, uint64_t end_offset);
@@ -118,7 +122,7 @@ class KernelInodes {
   bool may_have_checked(InodeId inode,
                         const std::function<bool(const KernelAttributes&)>& predicate);
   /// Returns whether the kernel may have ignored the reply that removed one of the `mode_bits` of
-  /// `inode` or changed its owner, as it does if an invalidation overlaps the request.
+  /// `inode` or changed its owner or group, as it does if an invalidation overlaps the request.
   bool may_hold_revoked_access(InodeId inode, mode_t mode_bits);
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
@@ -198,6 +202,7 @@ class KernelInodes {
     uint64_t raised_size = 0;     ///< Likewise of the finished calls of raise_size.
     uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
     uint64_t newest_size = 0;     ///< At `newest_version`.
+    uint64_t last_hidden_size = 0;
     TimePoint forced_reply_time;
     TimePoint truncation_return_deadline;
     Sizes former_sizes;  ///< Those that a write in progress may have read.
@@ -242,9 +247,11 @@ class KernelInodes {
     std::list<RunningRaise> running_raises;
     absl::flat_hash_map<InodeId, State> inodes;
     absl::flat_hash_map<InodeId, struct stat> special_statuses;
-    /// Those whose owner or mode a reply has replaced since the last forced one.
+    /// Those whose owner, group or mode a reply has replaced since the last forced one.
     absl::flat_hash_map<InodeId, std::vector<KernelAttributes>> former_permissions;
 
+    void record_former_permissions(InodeId inode, const KernelAttributes& held,
+                                   const KernelAttributes& next);
     std::optional<uint64_t> find_size_before_raises(InodeId inode) const;
   };
 

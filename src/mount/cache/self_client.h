@@ -48,7 +48,10 @@ class SelfClient {
 
   /// The name of kIndexInode in the root directory.
   const std::string& get_index_name() const { return index_name_; }
-  Path get_index_path(InodeId file) const { return {index_name_, std::to_string(file)}; }
+  /// Each `alias` gives another name of the file, with that many leading zeros.
+  Path get_index_path(InodeId file, size_t alias = 0) const {
+    return {index_name_, std::string(alias, '0') + std::to_string(file)};
+  }
   bool is_own_thread(pid_t thread);
   /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
   std::optional<struct stat> walk_path(Path path, std::stop_token stop_token,

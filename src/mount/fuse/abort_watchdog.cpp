@@ -69,8 +69,6 @@ void send_notification(int channel, fuse_notify_code code, Body body, size_t dat
   std::ignore = writev(channel, parts.data(), parts.size());
 }
 
-/// The kernel reports the end of a file from its own size. With this size, every read sends a
-/// request instead.
 void raise_size(int channel, const SharedInodeList::Slot& file) {
   send_notification(
       channel, FUSE_NOTIFY_STORE,
@@ -92,13 +90,16 @@ void drop_pages(int channel, InodeId inode) {
   _exit(0);
 }
 
-/// Fails the next request, if one arrives within a millisecond, as the abort would.
+/// Fails the next request, if one arrives within a millisecond, as the abort would. A STATFS waits
+/// for that abort.
 void refuse_request(int channel, const Buffer& buffer) {
   pollfd source{channel, POLLIN};
   poll(&source, 1, 1);
   if (read(channel, buffer.data(), buffer.size()) <= 0) return;
-  const fuse_out_header reply{sizeof reply, -ENOTCONN,
-                              reinterpret_cast<const fuse_in_header*>(buffer.data())->unique};
+  const auto& request = *reinterpret_cast<const fuse_in_header*>(buffer.data());
+  // A successor forces the unmount once statfs fails, and the kernel then takes no notification.
+  if (request.opcode == FUSE_STATFS) return;
+  const fuse_out_header reply{sizeof reply, -ENOTCONN, request.unique};
   std::ignore = write(channel, &reply, sizeof reply);
 }
 
@@ -150,6 +151,7 @@ void drop_pages_of_stopped_parent(int channel, SharedInodeList& files) {
         while (auto* file = files.find_slot(cursor++)) {
           file->hide_size([&](InodeId inode) { drop_pages(channel, inode); },
                           [&] { raise_size(channel, *file); });
+          files.announce_hidden_sizes();
         }
         _exit(0);
       }

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "common/hash_tables.h"
+#include "mount/cache/hidden_size.h"
 
 namespace exnode::mount {
 namespace {
@@ -27,12 +28,11 @@ struct SharedInodeList::Memory {
   std::atomic<size_t> slot_count;
   std::atomic<size_t> cursor;
   std::atomic<TimePoint> last_seek_time;
+  std::atomic<bool> has_hidden_sizes;
   std::array<Slot, kCapacity> slots;
 };
 
-uint64_t SharedInodeList::Slot::get_hidden_size() const {
-  return (uint64_t{1} << 62) + low_size_bits_;
-}
+uint64_t SharedInodeList::Slot::get_hidden_size() const { return make_hidden_size(low_size_bits_); }
 
 void SharedInodeList::Slot::hide_size(absl::FunctionRef<void(InodeId)> drop_pages,
                                       absl::FunctionRef<void()> raise_size) {
@@ -113,6 +113,18 @@ void SharedInodeList::record_size(InodeId inode, uint64_t size) {
   if (slot == nullptr) return;
   const Hold use = use_size(*slot);
   slot->low_size_bits_ = static_cast<uint32_t>(size);
+}
+
+void SharedInodeList::announce_hidden_sizes() { memory_->has_hidden_sizes = true; }
+
+bool SharedInodeList::take_announcement() { return memory_->has_hidden_sizes.exchange(false); }
+
+void SharedInodeList::report_hidden_sizes() {
+  for (size_t index = 0; Slot* const slot = find_slot(index); ++index) {
+    if (!slot->is_size_hidden_) continue;
+    const std::lock_guard lock(mutex_);
+    const Hold use = use_size(*slot);
+  }
 }
 
 void SharedInodeList::record_seek(InodeId inode) {

@@ -26,7 +26,6 @@ class SharedInodeList {
     // These are for the forked processes, and take no lock.
     InodeId get_inode() const { return inode_; }
     TimePoint get_last_seek_time() const { return last_seek_time_; }
-    /// A size that no read reaches. It has the file's low 32 bits, which FIONREAD reports.
     uint64_t get_hidden_size() const;
     /// Calls `drop_pages`, and then `raise_size` unless the size has been in use meanwhile.
     void hide_size(absl::FunctionRef<void(InodeId)> drop_pages,
@@ -57,6 +56,12 @@ class SharedInodeList {
   [[nodiscard]] Hold use_size(InodeId inode);
   /// For each reply with the `size` of an open file. Also reports an earlier Slot::hide_size.
   void record_size(InodeId inode, uint64_t size);
+  /// Follows each Slot::hide_size. Takes no lock.
+  void announce_hidden_sizes();
+  /// Returns whether that has been called since the last call. report_hidden_sizes must follow.
+  bool take_announcement();
+  /// Reports all earlier calls of Slot::hide_size.
+  void report_hidden_sizes();
   /// Must precede a reply after which the caller reads the kernel's size of a file, as for
   /// SEEK_END. No request follows that read, so this excludes Slot::hide_size until the last close.
   void record_seek(InodeId inode);

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "mount/cache/hidden_size.h"
 #include "mount/handlers/page_transfers.h"
 
 namespace exnode::mount {
@@ -10,6 +11,8 @@ namespace {
 
 /// close on another mount returns before its flock lock is free, so a conflict is rechecked once.
 constexpr Duration kReleaseDelay = 20ms;
+/// Of a lock's start from the SEEK_END that it is relative to.
+constexpr int64_t kMaxSeekDistance = int64_t{1} << 40;
 
 pb::FileLock make_lock(const fuse_file_info& info, const struct flock& range) {
   pb::FileLock lock;
@@ -19,6 +22,28 @@ pb::FileLock make_lock(const fuse_file_info& info, const struct flock& range) {
   lock.set_end(range.l_len == 0 ? INT64_MAX : range.l_start + (range.l_len - 1));
   lock.set_pid(range.l_pid);
   return lock;
+}
+
+/// The kernel resolves SEEK_END from its own size without a request (flock64_to_posix_lock in
+/// fs/locks.c). So a range near a hidden size of the file moves to its true end.
+Result<pb::FileLock> make_range_lock(Request& request, const fuse_file_info& info,
+                                     struct flock range) {
+  MountState& mount = request.mount;
+  const InodeId inode = get_handle<OpenFile>(&info).identity.inode;
+  if (range.l_start < static_cast<int64_t>(kMinHiddenSize) - kMaxSeekDistance)
+    return make_lock(info, range);
+  const auto size_use = mount.watched_files.use_size(inode);
+  const auto hidden_size = static_cast<int64_t>(mount.kernel_inodes.get_last_hidden_size(inode));
+  const int64_t distance = range.l_start - hidden_size;
+  if (std::abs(distance) > kMaxSeekDistance) return make_lock(info, range);
+  pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+  const auto size = static_cast<int64_t>(mount.file_io->overlay_attributes(record));
+  if (__builtin_add_overflow(size, distance, &range.l_start) ||
+      range.l_len - 1 > INT64_MAX - std::max<off_t>(range.l_start, 0)) {
+    return make_posix_error(EOVERFLOW);
+  }
+  if (range.l_start < 0) return make_posix_error(EINVAL);
+  return make_lock(info, range);
 }
 
 /// The previous holder's commit has revoked the pages and size, unless this mount's lease lapsed.
@@ -50,8 +75,9 @@ Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lo
 Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                     struct flock* range) {
   const auto& identity = get_handle<OpenFile>(info).identity;
-  const auto conflict = TRY(
-      request.mount.locks.test_lock(identity, make_lock(*info, *range), request.get_stop_token()));
+  const pb::FileLock lock = TRY(make_range_lock(request, *info, *range));
+  const auto conflict =
+      TRY(request.mount.locks.test_lock(identity, lock, request.get_stop_token()));
   struct flock reply{};
   reply.l_type = static_cast<short>(conflict ? conflict->type() : F_UNLCK);
   if (conflict) {
@@ -67,7 +93,8 @@ Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_setlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,
                     struct flock* range, int waits) {
-  return apply_lock(request, get_handle<OpenFile>(info), make_lock(*info, *range), waits != 0);
+  const pb::FileLock lock = TRY(make_range_lock(request, *info, *range));
+  return apply_lock(request, get_handle<OpenFile>(info), lock, waits != 0);
 }
 
 Status handle_flock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info, int operation) {

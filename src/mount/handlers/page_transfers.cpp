@@ -265,6 +265,7 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
   BufferList bytes;
   uint64_t end = 0;
   TimePoint deadline = Clock::now() + kLowerSizeTimeout;
+  int attempt = 0;
   for (Duration delay = kFirstPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
     bytes = TRY(read_current_bytes(request, file, range, options));
     end = range.begin + get_total_size(bytes);
@@ -273,7 +274,7 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
     if (file.contents->mark_loss_reported(range)) mount.pages.mark_outdated(inode);
     if (end == range.end) break;
     const std::optional<bool> is_lowered =
-        mount.synchronizer.lower_size(inode, end, stop_token, delay);
+        mount.synchronizer.lower_size(inode, end, stop_token, delay, attempt++);
     if (is_lowered.value_or(false)) break;
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "read cancelled");
     if (mount.pages.find_activity_age(inode, Activity::kResize)) {

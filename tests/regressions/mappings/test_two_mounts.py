@@ -9,10 +9,11 @@ import signal
 import struct
 import termios
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from small_cluster import suspend_mount, wait_until_idle
+from small_cluster import resume_processes, suspend_mount, suspend_processes, wait_until_idle
 from support import (KIB, call_with_timeout, capture_error, check_precondition, libc,
                      make_depot_option, run_command, run_workers, start_workers, wait_until)
 
@@ -215,3 +216,23 @@ def test_mapping_is_not_stale_without_watchdog(cluster, signal_number):
         if signal_number == signal.SIGSTOP:
             for target in watchdog_pid, pid:
                 os.kill(target, signal.SIGCONT)
+
+
+@pytest.mark.xfail(reason="K20, J22: no process runs that could change the size", strict=False)
+def test_frozen_mount_gives_no_false_end_of_file(cluster):
+    paths = create_shared_file(cluster, b"A" * 100, writer_index=1)
+    pid = cluster.get_processes()["mount0"]["pid"]
+    pids = int(run_command("pgrep", "--parent", pid, "abort-watchdog").stdout), pid
+    source, copy = os.open(paths[0], os.O_RDONLY), os.memfd_create("copy")
+    writer = os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+    suspend_processes(pids[0])
+    suspend_mount(pid)
+    try:
+        os.write(writer, b"B" * 100)
+        with ThreadPoolExecutor(1) as executor:
+            length = executor.submit(os.sendfile, copy, source, 100, 100)
+            time.sleep(0.2)
+            resume_processes(*pids)
+    finally:
+        resume_processes(*pids)
+    assert length.result() == 100

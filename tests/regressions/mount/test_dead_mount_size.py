@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from small_cluster import create_small_cluster, get_pids, start_successor_mount, wait_for_exit
 from support import MNT_DETACH, MNT_FORCE, known_bug, libc, make_depot_option
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
@@ -47,7 +48,6 @@ def test_read_on_dead_mount_fails(cluster, seeks_end, restart_delay_seconds):
                 os.lseek(other_file.fileno(), 0, os.SEEK_END)
         os.kill(pid, signal.SIGKILL)
         time.sleep(restart_delay_seconds)
-        # The runbook's `umount -f -l`.
         libc.umount2(os.fsencode(cluster.mounts[1]), MNT_FORCE | MNT_DETACH)
         cluster.kill_by_name("mount1")
         cluster.start_process("mount1")
@@ -55,6 +55,21 @@ def test_read_on_dead_mount_fails(cluster, seeks_end, restart_delay_seconds):
         os.fsync(writer)
         results.append(read_by_aio(reader, 100, 100))
     assert all(result < 0 for result in results), f"results={results}"
+
+
+def test_read_after_seek_end_fails_beside_successor(cluster):
+    """The successor starts while the watchdog still delays the raise of that file's size."""
+    writer, reader = (os.open(mount / "file", os.O_RDWR | os.O_CREAT)
+                      for mount in create_small_cluster(cluster))
+    pid = get_pids(cluster)["mount1"]
+    time.sleep(0.3)  # With valid attributes, SEEK_END sends no request.
+    os.lseek(reader, 0, os.SEEK_END)
+    os.kill(pid, signal.SIGKILL)
+    wait_for_exit(pid, 30)
+    start_successor_mount(cluster, "mount1")
+    os.write(writer, bytes(100))
+    os.fsync(writer)
+    assert read_by_aio(reader, 0, 100) < 0
 
 
 @known_bug("NW6", is_race=True)  # Older kernels take notifications after the abort.

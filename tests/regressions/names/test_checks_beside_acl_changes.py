@@ -5,12 +5,13 @@ import multiprocessing
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from mount.test_pid_namespace import create_cluster
 from names.test_stale_kernel_state import ACL_NAME, start_cluster
-from small_cluster import suspend_mount
+from small_cluster import get_pids, resume_processes, suspend_mount
 from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
                      switch_user)
 
@@ -72,6 +73,59 @@ def test_change_during_pause_denies_waiting_open(cluster, change, changed_name, 
     time.sleep(0.3)
     os.kill(mount_pid, signal.SIGCONT)
     assert collect_results() == ["EACCES"]
+
+
+def find_mount_process(cluster, root):
+    """For the first result of create_cluster, which may be below /proc/PID of `unshare`."""
+    if root == cluster.mounts[0]:
+        return get_pids(cluster)["mount0"]
+    parent = root.parts[2]
+    return int(Path(f"/proc/{parent}/task/{parent}/children").read_text())
+
+
+@pytest.mark.parametrize("has_pid_namespace", [False, True])
+def test_change_during_pause_denies_waiting_checks(cluster, has_pid_namespace):
+    """NP1: `access` and `chdir` send no request after the GETATTR that the kernel ignores."""
+    root, other_root = create_cluster(cluster, has_pid_namespace)
+    os.chdir(root)
+    changes = {
+        "chmod": (0, 0, 0o755, lambda path: path.chmod(0o700)),
+        "chown": (USER_ID, 0, 0o700, lambda path: os.chown(path, 0, -1)),
+        "chgrp": (0, USER_ID, 0o750, lambda path: os.chown(path, -1, 0)),
+    }
+    calls = {
+        "access": lambda descriptor: check_read_access(f"/proc/self/fd/{descriptor}"),
+        "chdir": os.fchdir,
+        "search": lambda descriptor: os.stat("file", dir_fd=descriptor),
+    }
+    cases = {f"{change}-{call}": (changes[change], calls[call])
+             for change in changes for call in calls}
+    for name, ((user, group, mode, _), _) in cases.items():
+        (create_directory(other_root / name) / "file").touch()
+        os.chown(other_root / name, user, group)
+        (other_root / name).chmod(mode)
+    descriptors = [os.open(name, os.O_PATH) for name in cases]
+    mount_pid = find_mount_process(cluster, root)
+    barrier = multiprocessing.Barrier(len(cases) + 1, timeout=60)
+
+    def run_call(index):
+        switch_user(USER_ID)
+        name, (_, call) = list(cases.items())[index]
+        first_error = capture_error(call, descriptors[index])
+        barrier.wait()
+        barrier.wait()
+        return name, (first_error, capture_error(call, descriptors[index]))
+
+    collect_results = start_workers(run_call, len(cases))
+    barrier.wait()
+    time.sleep(0.7)
+    suspend_mount(mount_pid)
+    for name, ((*_, apply_change), _) in cases.items():
+        apply_change(other_root / name)
+    barrier.wait()
+    time.sleep(0.3)
+    resume_processes(mount_pid)
+    assert dict(collect_results()) == dict.fromkeys(cases, (None, "EACCES"))
 
 
 def test_user_whom_both_acls_deny_cannot_read(cluster):
