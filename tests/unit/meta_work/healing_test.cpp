@@ -84,6 +84,29 @@ TEST_F(HealingTest, RecodesLiveBytesWhenFragmentCannotBeRebuilt) {
   EXPECT_TRUE(is_migrated(file, kCapacity));
 }
 
+TEST_F(HealingTest, RewritesAgainAfterPolicyChangeHasDroppedTheTask) {
+  const InodeId file = create_file(kRootInode, "file", 0);
+  const pb::Segment segment = write_range(file, 0, 6 * kMiB);
+  report_damage(segment.fragments(0));
+
+  for (int count = 0; count < 20 && list_extents(file)[0].segment == segment.id(); ++count) {
+    const pb::Claim claim = poll_claim(0);
+    if (claim.has_copy()) execute_copy(0, claim.copy());
+    pb::ClaimResult result;
+    result.set_claim(claim.id());
+    if (claim.has_repair())
+      *result.mutable_error() = rpc::encode_error({ErrorCode::kCorrupt, "CRC"});
+    report_result(0, result);
+    if (count != 0) continue;
+    for (const PolicyId policy : {kArchive, kCapacity}) {
+      shards_.advance_time(1s);
+      ASSERT_TRUE(set_policy(file, policy));
+    }
+  }
+
+  EXPECT_NE(list_extents(file)[0].segment, segment.id());
+}
+
 TEST_F(HealingTest, ReturningDepotsCauseNoCopyAfterFailedRepairs) {
   const pb::Segment segment = create_segment("file");
   std::vector<DepotId> lost_depots{segment.fragments(0).depot()};

@@ -1,6 +1,7 @@
 #include "meta/work/compaction/compactor.h"
 
 #include "common/buffer.h"
+#include "exnode/placement.h"
 #include "meta/layout/capabilities.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/inode_table.h"
@@ -28,15 +29,25 @@ constexpr int kMinReportedFailureCount = 8;
 void Compactor::note_unrepairable_segment(SegmentId id) {
   const auto store = context_.get_snapshot();
   const auto record = find_segment(*store, id);
-  if (!record || !queues_.get_unrepairable_segments().contains(id) ||
-      get_format_version(*store) < 2)
+  if (!record || get_format_version(*store) < 2) return;
+  if (!queues_.get_unrepairable_segments().contains(id)) {
+    // No fragment of an open segment can move, even if its own layout has space.
+    const LayoutSpace space =
+        candidates_.get_space({record->segment().policy(), record->segment().is_staged()});
+    if (record->is_open() && space.placeable_bytes >= record->live_bytes())
+      unrepairable_segments_.insert(id);
     return;
+  }
   const auto cluster = context_.get_cluster();
-  const auto has_weaker_policy = [&](InodeId file) {
+  const auto is_unfit_for_rewrite = [&](InodeId file) {
     const auto inode = find_inode(*store, file);
-    return inode && lowers_protection(*cluster, inode->policy(), record->segment());
+    if (!inode) return false;
+    if (lowers_protection(*cluster, inode->policy(), record->segment())) return true;
+    const pb::Policy* policy = cluster->find_policy(inode->policy());
+    return inode->policy() != record->segment().policy() &&
+           (policy == nullptr || !check_placeable(*policy, *cluster, SpaceClass::kMigration));
   };
-  if (std::ranges::any_of(list_segment_inodes(*store, *record), has_weaker_policy))
+  if (std::ranges::any_of(list_segment_inodes(*store, *record), is_unfit_for_rewrite))
     unrepairable_segments_.insert(id);
 }
 

@@ -40,7 +40,7 @@ class Compactor {
   }
   void note_sparse_segment() { candidates_.note_sparse_segment(); }
   /// Makes one attempt to copy a segment that the Rewriter has accepted, if the policy of one of
-  /// its files is too weak for a rewrite.
+  /// its files is too weak or cannot be placed, or an open segment that the Rewriter has refused.
   void note_unrepairable_segment(SegmentId id);
 
   std::optional<Plan> plan_order();

@@ -36,9 +36,10 @@ bool Rewriter::can_recode_damaged_segment(const Reader& store, SegmentId id) con
 }
 
 void Rewriter::note_unrepairable_segment(SegmentId id) {
-  if (unrepairable_segments_.size() < kMaxRememberedCount &&
-      can_recode_damaged_segment(*context_.get_snapshot(), id) &&
-      unrepairable_segments_.insert(id).second) {
+  if (!can_recode_damaged_segment(*context_.get_snapshot(), id)) return;
+  if (unrepairable_segments_.size() < kMaxRememberedCount) unrepairable_segments_.insert(id);
+  // A change of a file's policy drops its task, so each failure adds the tasks again.
+  if (unrepairable_segments_.contains(id) && std::ranges::count(due_segments_, id) == 0) {
     due_segments_.push_front(id);
   }
 }
