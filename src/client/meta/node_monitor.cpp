@@ -6,6 +6,7 @@
 
 #include "common/random.h"
 #include "common/recovery_rank.h"
+#include "protocol/leadership_version.h"
 
 namespace exnode::client {
 namespace {
@@ -156,7 +157,8 @@ Route NodeMonitor::find_route(ShardId shard) const {
   for (const auto& [address, node] : nodes_) {
     const auto term = node->leader_terms.find(shard);
     if (term != node->leader_terms.end() && term->second > route.term) {
-      route = {node, term->second, node->relay};
+      route = {node, term->second, node->relay,
+               meta_protocol::get_incarnation(node->leadership_version)};
     }
   }
   return raft::get_recovery_rank(route.term) < get_recovery_rank(shard) ? Route() : route;
@@ -220,7 +222,10 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   node->record_reply(send_time);
   node->retry_delay = {};
   node->refuses_client = false;
-  for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
+  if (meta_protocol::get_incarnation(reply->leadership_version()) ==
+      meta_protocol::get_incarnation(node->leadership_version)) {
+    for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
+  }
   // Only the latest request stated the leadership version that this link holds.
   if (!is_latest) return;
   node->map_version = reply->map_version();

@@ -8,6 +8,7 @@ struct Route {
   std::shared_ptr<NodeLink> node;  ///< Null if no leader is known.
   uint64_t term = 0;
   std::shared_ptr<rpc::Channel> relay;
+  uint32_t incarnation = 0;  ///< See meta_protocol::get_incarnation.
 
   bool operator==(const Route&) const = default;
 };

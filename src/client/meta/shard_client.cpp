@@ -463,7 +463,10 @@ void ShardClient::update_route() {
   if (route == route_) return;
   route_ = std::move(route);
   if (!route_.node) return;
-  if (route_.term != leases_->get_term()) restart_leases(route_.term);
+  if (std::exchange(leader_incarnation_, route_.incarnation) != route_.incarnation ||
+      route_.term != leases_->get_term()) {
+    restart_leases(route_.term);
+  }
   if (session_ != 0) monitor_.send_heartbeat(route_.node);
   dispatch_calls(true);
 }

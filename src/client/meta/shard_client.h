@@ -99,6 +99,7 @@ class ShardClient {
   NodeMonitor& monitor_;
   ShardId shard_;
   Route route_;
+  uint32_t leader_incarnation_ = 0;  ///< Of the node that has granted `leases_`.
   std::minstd_rand random_;
 
   CallId last_call_id_ = 0;

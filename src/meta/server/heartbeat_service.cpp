@@ -4,7 +4,7 @@
 
 #include "common/hash.h"
 #include "common/metrics.h"
-#include "common/random.h"
+#include "protocol/leadership_version.h"
 #include "protocol/meta_protocol.h"
 
 namespace exnode::meta {
@@ -52,7 +52,8 @@ HeartbeatService::HeartbeatService(const client::MapCache& maps, const ReplicaSe
       replicas_(replicas),
       reply_runtime_(reply_runtime),
       min_long_hold_session_count_(min_long_hold_session_count),
-      leadership_version_(generate_random_id()) {}
+      leadership_version_(meta_protocol::generate_leadership_version()),
+      incarnation_(meta_protocol::get_incarnation(leadership_version_)) {}
 
 void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
                                         rpc::Responder<pb::HeartbeatReply> responder) {
@@ -62,6 +63,11 @@ void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
     for (const auto& [shard, rank] : poll->request.recovery_ranks()) {
       replicas_.report_recovery(shard, rank);
     }
+  }
+  // The terms and revocation numbers of these sessions are those of an earlier process.
+  if (const uint64_t version = poll->request.leadership_version();
+      version != 0 && meta_protocol::get_incarnation(version) != incarnation_) {
+    poll->request.clear_sessions();
   }
   Duration hold_time = meta_protocol::kIdleHoldTime;
   for (const pb::SessionHeartbeat& heartbeat : poll->request.sessions()) {

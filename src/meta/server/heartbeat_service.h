@@ -48,7 +48,8 @@ class HeartbeatService {
   int burst_size_ = 0;
   uint64_t announced_map_version_ = 0;
   TimePoint next_map_announcement_time_;
-  uint64_t leadership_version_;  // Starts at random, so that it also changes with a restart.
+  uint64_t leadership_version_;
+  const uint32_t incarnation_;
   std::map<ShardId, uint64_t> leader_terms_;
 };
 
