@@ -106,9 +106,7 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
       continue;
     }
     if (is_inherited_segment(context, *record)) {
-      const uint32_t index = allocation % kMaxFragmentCount;
-      if (get_fragment_length(segments.find(record->segment())->segment(), index) != 0)
-        segments.mark_damaged(record->segment(), index);
+      segments.mark_damaged(record->segment(), allocation % kMaxFragmentCount);
       context.events.emplace_back(ReservationDamaged{record->segment()});
       continue;
     }

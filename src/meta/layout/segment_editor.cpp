@@ -40,6 +40,11 @@ Status validate_progress(const pb::Segment& segment, const pb::SegmentProgress& 
   return {};
 }
 
+/// Only from format version 5 can an open segment have damage, until its leader closes it.
+bool accepts_commits(const pb::SegmentRecord* record) {
+  return record != nullptr && record->is_open() && record->damaged_fragments() == 0;
+}
+
 void update_index(Transaction& store, const Key& key, bool was_member, bool is_member) {
   if (is_member && !was_member) store.put(key, {});
   if (was_member && !is_member) store.erase(key);
@@ -73,7 +78,7 @@ void SegmentEditor::open_segment(pb::Segment& segment, SessionId session) {
 
 Status SegmentEditor::apply_progress(const pb::SegmentProgress& progress) {
   const pb::SegmentRecord* record = find(progress.segment());
-  if (record == nullptr || !record->is_open()) return make_closed_error(progress.segment());
+  if (!accepts_commits(record)) return make_closed_error(progress.segment());
   TRY(validate_progress(record->segment(), progress));
   if (progress.length() <= record->segment().length()) return {};
   pb::Segment& segment = *edit(progress.segment()).mutable_segment();
@@ -86,7 +91,7 @@ Status SegmentEditor::apply_progress(const pb::SegmentProgress& progress) {
 
 Status SegmentEditor::add_reference(const Extent& extent, InodeId inode) {
   const pb::SegmentRecord* found = find(extent.segment);
-  if (found == nullptr || !found->is_open()) return make_closed_error(extent.segment);
+  if (!accepts_commits(found)) return make_closed_error(extent.segment);
   const uint64_t length = found->segment().length();
   if (extent.segment_offset > length || extent.length > length - extent.segment_offset) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -129,7 +134,11 @@ void SegmentEditor::close_reservation(ReservationId reservation, uint64_t writte
   record.clear_session();
   const pb::Segment& segment = record.segment();
   for (int index = 0; index < segment.fragments_size(); ++index) {
-    allocations_.close(segment.fragments(index), reservation, get_fragment_length(segment, index));
+    const uint64_t length = get_fragment_length(segment, index);
+    allocations_.close(segment.fragments(index), reservation, length);
+    // Closing drops a fragment without a committed byte, so no repair could clear its mark.
+    if (length == 0)
+      record.set_damaged_fragments(record.damaged_fragments() & ~(uint64_t{1} << index));
   }
   record.set_uncommitted_bytes(std::clamp(written_length, segment.length(), kMaxSegmentLength) -
                                segment.length());

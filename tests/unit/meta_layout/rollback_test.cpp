@@ -4,6 +4,7 @@
 
 #include "meta/layout/lineage.h"
 #include "meta/layout/repair.h"
+#include "meta/layout/segment_editor.h"
 #include "support/layout_cluster.h"
 
 namespace exnode::meta {
@@ -283,6 +284,29 @@ TEST(InheritedSegmentTest, OnlyTheLeaderClosesItAfterADamageReport) {
   history.shards.advance_time(kTickInterval);
   EXPECT_FALSE(find_segment(history.get_store(), segment.id())->is_open());
   EXPECT_THAT(history.list_index(scan_damaged_segments), testing::ElementsAre(segment.id()));
+}
+
+TEST(InheritedSegmentTest, TakesNoCommitAfterADamageReportOfAnEmptyFragment) {
+  History history;
+  history.elect_leader(1);
+  const InodeId file = history.create_file();
+  const pb::Segment segment = history.reserve_segment();
+  const auto progress = history.store_bytes(segment, 10);
+  history.elect_leader(2);
+  pb::ReportDamageRequest report;
+  report.set_depot(segment.fragments(0).depot());
+  report.add_allocations(segment.fragments(0).allocation());
+  history.shards.run_command(History::kShard, [&](CommandContext& context) {
+    CHECK(report_damage(context, report));
+    // The leader has not seen the report yet.
+    SegmentEditor segments(context);
+    const Status status = segments.apply_progress(progress);
+    EXPECT_EQ(get_error_code(status), ErrorCode::kReservationClosed);
+  });
+  EXPECT_FALSE(history.commit_extents(file, progress, {{0, 10, segment.id(), 0}}));
+  history.shards.advance_time(kTickInterval);
+  EXPECT_FALSE(find_segment(history.get_store(), segment.id()));
+  EXPECT_THAT(history.list_index(scan_damaged_segments), testing::IsEmpty());
 }
 
 }  // namespace
