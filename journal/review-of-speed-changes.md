@@ -10,4 +10,7 @@ An independent, model-run review read the changes of leases, caches, orders and 
 | | One merge query can load 262,144 records, up from 4,096 (`data_changes.cpp`) | Page it |
 | | `has_open_descriptor` scans `/proc` under a mutex that every close of the handle needs (`ring_detection.cpp`) | Scan without the lock |
 
+[NP2](bugs/NP02-repeated-term.md) and [NP3](bugs/NP03-commit-to-damaged-fragment.md) have since been fixed. So has the merge query: from format version 5 the mount asks for
+pages of up to 4,096 records (`list_data_change_page`), and the old query has its old limit again. A merge may take up to 64 round trips.
+
 It did not read the link pacer's change, most of the change to `fsck`, or the end of `trash_restore.cpp`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/file/data_change_list.h"
 #include "client/file/file_reader.h"
 #include "protocol/operations/data_changes.h"
 #include "protocol/operations/layout.h"
@@ -81,8 +82,7 @@ class StoreComparison {
       request.set_inode(writer_.get_inode());
       request.set_data_version(data_version);
       set_range(*request.mutable_range(), range_);
-      entry->second = TRY(
-          context_.meta.call(op::kListDataChanges, get_shard(request.inode()), request, options_));
+      entry->second = TRY(list_all_data_changes(context_.meta, request, options_));
     }
     return &entry->second;
   }

@@ -3,7 +3,9 @@
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/keys.h"
 #include "meta/namespace/inode_table.h"
+#include "protocol/operations/data_change_pages.h"
 #include "protocol/operations/data_changes.h"
+#include "protocol/operations/layout.h"
 #include "protocol/operations/namespace.h"
 
 namespace exnode::meta {
@@ -14,8 +16,7 @@ constexpr uint64_t kSlotCount = uint64_t{1} << 18;
 /// Bounds one traversal. A range costs 1.
 constexpr size_t kMaxTraversalCost = size_t{1} << 18;
 constexpr size_t kRecordCost = 64;
-/// For the query of a merge, which would otherwise have to compare values. Covers all slots.
-constexpr size_t kMaxMergeTraversalCost = 2 * kRecordCost * kSlotCount;
+static_assert(kRecordCost + op::kMaxCommitExtents <= kMaxTraversalCost);
 /// A commit that follows more changes is refused, unless it needs no traversal.
 constexpr uint64_t kMaxDisjointChangeCount = 1024;
 /// Files that share a slot replace each other's marks, which their clients then repeat.
@@ -67,20 +68,30 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
   context.store.store(make_change_key(inode.change_slot()), change);
 }
 
-/// Visits the ranges of the changes after `data_version`, except the commits of `session`. Returns
-/// false if `visitor` does, if some changes are unknown, or at a resize without `allows_resizes`.
-bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_version,
-                   SessionId session,
-                   absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)> visitor,
-                   bool allows_resizes = true, size_t max_cost = kMaxTraversalCost) {
-  uint32_t slot = inode.change_slot();
-  size_t cost = 0;
-  for (uint64_t version = inode.data_version(); version > data_version; --version) {
-    const auto change = store.load<pb::DataChange>(make_change_key(slot));
-    if (!change || change->inode() != inode.id() || change->data_version() != version) return false;
+using ChangeVisitor = absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)>;
+
+pb::DataChangeCursor make_latest_cursor(const pb::Inode& inode) {
+  pb::DataChangeCursor cursor;
+  cursor.set_data_version(inode.data_version());
+  cursor.set_slot(inode.change_slot());
+  return cursor;
+}
+
+/// Visits the ranges of the changes from `cursor` back to the one after `data_version`, except the
+/// commits of `session`, and advances `cursor` by up to kMaxTraversalCost. Returns false if
+/// `visitor` does, if a change is unknown, or at a resize without `allows_resizes`.
+bool visit_change_page(const Reader& store, InodeId inode, pb::DataChangeCursor& cursor,
+                       uint64_t data_version, SessionId session, ChangeVisitor visitor,
+                       bool allows_resizes = true) {
+  for (size_t cost = 0; cursor.data_version() > data_version;) {
+    const auto change = store.load<pb::DataChange>(make_change_key(cursor.slot()));
+    if (!change || change->inode() != inode || change->data_version() != cursor.data_version())
+      return false;
     cost += kRecordCost + change->ranges_size() / 2;
-    if (cost > max_cost || (change->session() == 0 && !allows_resizes)) return false;
-    slot = change->previous_slot();
+    if (cost > kMaxTraversalCost) break;
+    if (change->session() == 0 && !allows_resizes) return false;
+    cursor.set_data_version(cursor.data_version() - 1);
+    cursor.set_slot(change->previous_slot());
     if (change->session() == session) continue;
     uint64_t end = 0;
     for (int index = 0; index < change->ranges_size(); index += 2) {
@@ -92,6 +103,15 @@ bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_ve
   return true;
 }
 
+/// As visit_change_page, but also returns false unless one page has all changes.
+bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_version,
+                   SessionId session, ChangeVisitor visitor, bool allows_resizes = true) {
+  pb::DataChangeCursor cursor = make_latest_cursor(inode);
+  return visit_change_page(store, inode.id(), cursor, data_version, session, visitor,
+                           allows_resizes) &&
+         cursor.data_version() <= data_version;
+}
+
 /// Returns those of the sorted `extents` that overlap [begin, end).
 std::span<const Extent> find_overlaps(std::span<const Extent> extents, uint64_t begin,
                                       uint64_t end) {
@@ -100,39 +120,45 @@ std::span<const Extent> find_overlaps(std::span<const Extent> extents, uint64_t 
           std::ranges::lower_bound(extents, end, {}, &Extent::offset)};
 }
 
-void add_ranges(const ExtentMap& source,
-                google::protobuf::RepeatedPtrField<pb::ByteRange>& ranges) {
-  source.visit(0, kEndOfOffsets, [&](const Extent& extent) {
-    pb::ByteRange& range = *ranges.Add();
-    range.set_begin(extent.offset);
-    range.set_end(extent.get_end());
-  });
+Result<pb::ListDataChangePageReply> list_data_change_page(
+    QueryContext& context, const pb::ListDataChangePageRequest& request) {
+  const pb::ListDataChangesRequest& query = request.query();
+  const pb::Inode inode = TRY(load_inode(context.store, query.inode()));
+  op::ByteRangeUnion ranges;
+  op::ByteRangeUnion exact_ranges;
+  const auto add_change = [&](uint64_t begin, uint64_t end, bool is_exact) {
+    if (query.has_range()) {
+      begin = std::max(begin, query.range().begin());
+      end = std::min(end, query.range().end());
+    }
+    if (begin >= end) return true;
+    ranges.add_range(begin, end);
+    if (is_exact && query.has_range()) exact_ranges.add_range(begin, end);
+    return true;
+  };
+  pb::DataChangeCursor cursor = request.has_start() ? request.start() : make_latest_cursor(inode);
+  pb::ListDataChangePageReply page;
+  pb::ListDataChangesReply& changes = *page.mutable_changes();
+  changes.set_data_version(inode.data_version());
+  changes.set_is_complete(visit_change_page(context.store, inode.id(), cursor, query.data_version(),
+                                            context.caller.session, add_change));
+  exact_ranges.append_ranges(*changes.mutable_exact_ranges());
+  if (!changes.is_complete()) return page;
+  ranges.append_ranges(*changes.mutable_ranges());
+  if (cursor.data_version() > query.data_version()) *page.mutable_next() = std::move(cursor);
+  return page;
 }
 
 Result<pb::ListDataChangesReply> list_data_changes(QueryContext& context,
-                                                   const pb::ListDataChangesRequest& request) {
-  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
-  // These map each changed offset to itself.
-  ExtentMap ranges;
-  ExtentMap exact_ranges;
-  const auto add_change = [&](uint64_t begin, uint64_t end, bool is_exact) {
-    if (request.has_range()) {
-      begin = std::max(begin, request.range().begin());
-      end = std::min(end, request.range().end());
-    }
-    if (begin >= end) return true;
-    ranges.insert({begin, end - begin, 0, begin});
-    if (is_exact && request.has_range()) exact_ranges.insert({begin, end - begin, 0, begin});
-    return true;
-  };
-  pb::ListDataChangesReply reply;
-  reply.set_data_version(inode.data_version());
-  reply.set_is_complete(visit_changes(
-      context.store, inode, request.data_version(), context.caller.session, add_change,
-      /*allows_resizes=*/true, request.has_range() ? kMaxMergeTraversalCost : kMaxTraversalCost));
-  if (reply.is_complete()) add_ranges(ranges, *reply.mutable_ranges());
-  add_ranges(exact_ranges, *reply.mutable_exact_ranges());
-  return reply;
+                                                   const pb::ListDataChangesRequest& query) {
+  pb::ListDataChangePageRequest request;
+  *request.mutable_query() = query;
+  pb::ListDataChangePageReply page = TRY(list_data_change_page(context, request));
+  if (page.has_next()) {
+    page.mutable_changes()->set_is_complete(false);
+    page.mutable_changes()->clear_ranges();
+  }
+  return std::move(*page.mutable_changes());
 }
 
 /// Returns the marked range of `inode`, which is empty if it has no mark in effect.
@@ -238,6 +264,7 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
 
 void register_data_changes(Registry& registry) {
   registry.add_long_query(op::kListDataChanges, list_data_changes);
+  registry.add_long_query(op::kListDataChangePage, list_data_change_page);
   registry.add_command(op::kMarkSharedRange, mark_shared_range);
   registry.add_query(op::kWaitForRevocations, wait_for_revocations);
 }

@@ -2,6 +2,8 @@
 
 #include "exnode/capability.h"
 #include "meta/layout/exnode_table.h"
+#include "protocol/operations/data_change_pages.h"
+#include "protocol/operations/data_changes.h"
 #include "support/layout_cluster.h"
 
 namespace exnode::meta {
@@ -38,6 +40,31 @@ TEST_F(FileOperationsTest, AssignsAppendOffsetsAndCoalesces) {
   EXPECT_EQ(reply.value().inode().size(), 15);
   EXPECT_EQ(reply->inode().data_version(), 2);
   EXPECT_THAT(read_extents(inode), ElementsAre(Extent{0, 15, segment.id(), 0}));
+}
+
+TEST_F(FileOperationsTest, ListsManyDataChangesInBoundedPages) {
+  constexpr int kChangeCount = 10000;
+  const InodeId inode = create_file();
+  write_range(inode, 0, 2 * kChangeCount);
+  for (int index = 0; index < kChangeCount; ++index)
+    resize_file(inode, pb::ResizeRequest::MODE_PUNCH_HOLE, 2 * index, 1);
+  pb::ListDataChangePageRequest request;
+  pb::ListDataChangesRequest& query = *request.mutable_query();
+  query.set_inode(inode);
+  query.set_data_version(1);
+  query.mutable_range()->set_end(2 * kChangeCount);
+  EXPECT_FALSE(call(op::kListDataChanges, query).value().is_complete());
+
+  std::set<uint64_t> offsets;
+  do {
+    const auto page = call(op::kListDataChangePage, request).value();
+    ASSERT_TRUE(page.changes().is_complete());
+    EXPECT_LE(page.changes().exact_ranges_size(), 4096);
+    for (const pb::ByteRange& range : page.changes().exact_ranges())
+      EXPECT_TRUE(offsets.insert(range.begin()).second);
+    *request.mutable_start() = page.next();
+  } while (request.start().data_version() != 0);
+  EXPECT_EQ(offsets.size(), kChangeCount);
 }
 
 TEST_F(FileOperationsTest, AcceptsAnyNumberOfAppendsFromOneDataVersionUntilAResize) {
