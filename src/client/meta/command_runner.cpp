@@ -6,6 +6,7 @@
 
 #include "protocol/lease_key_conversion.h"
 #include "protocol/operations/namespace.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::client {
 namespace {
@@ -70,6 +71,16 @@ Status send_with_intents(MetaClient& meta, const CommandSteps& steps, CommandSco
   return status;
 }
 
+/// A shard aborts a transaction whose entry it cannot confirm, and a new one would lock the same
+/// names. An error is left to the next attempt.
+void wait_for_confirmations(MetaClient& meta, std::span<const LeaseKey> keys,
+                            const std::stop_token& stop_token) {
+  std::set<ShardId> shards;
+  for (const LeaseKey& key : keys) shards.insert(get_shard(key.inode));
+  for (const ShardId shard : shards)
+    std::ignore = meta.call(op::kConfirmIndex, shard, {}, {.stop_token = stop_token});
+}
+
 }  // namespace
 
 Duration extend_intent_timeout(Duration timeout) {
@@ -118,8 +129,10 @@ Status run_command(MetaClient& meta, const CommandSteps& steps, const std::stop_
       TRY(steps.authorize());
     } else if (status.error().code == ErrorCode::kOutdatedState) {
       tolerance_ns = 2 * std::min(tolerance_ns, INT64_MAX / 256) + kFirstToleranceNs;
-    } else if (Clock::now() - start_time >= intent_timeout) {
-      intent_timeout = extend_intent_timeout(intent_timeout);
+    } else {
+      if (Clock::now() - start_time >= intent_timeout)
+        intent_timeout = extend_intent_timeout(intent_timeout);
+      wait_for_confirmations(meta, scope.keys, stop_token);
     }
   }
 }

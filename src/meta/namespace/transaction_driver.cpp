@@ -10,6 +10,7 @@
 #include "meta/namespace/transaction_stages.h"
 #include "meta/namespace/transactions.h"
 #include "protocol/operations/namespace_internal.h"
+#include "rpc/error_conversion.h"
 
 namespace exnode::meta {
 namespace {
@@ -20,9 +21,19 @@ using Record = pb::NamespaceTransaction;
 /// for a tick.
 constexpr int kImmediateRetryCount = 32;
 constexpr Duration kMkdirTimeout = 2s;
+/// The least time for which a transaction locks names while it awaits its first confirmation.
+constexpr Duration kMinConfirmationTimeout = 2s;
 
-/// Passes each transaction to the shard of its next stage. It decides nothing and keeps no state of
-/// its own, so a new leader simply repeats the hops after the last one that the coordinator stored.
+/// Returns whether `record` locks names against readers, and its client repeats it after
+/// kExpiredIntent.
+bool is_worth_aborting(const Record& record) {
+  return record.stage() < Record::STAGE_FINISH && record.kind() != Record::KIND_CREATE &&
+         !record.preconditions().observed_state().intents().empty();
+}
+
+/// Passes each transaction to the shard of its next stage. It keeps no state of its own, so a new
+/// leader simply repeats the hops after the last one that the coordinator stored. Its only decision
+/// is to abort a transaction that cannot leave this shard.
 class TransactionDriver : public LeaderService {
  public:
   explicit TransactionDriver(LeaderContext& context) : context_(context) {}
@@ -30,22 +41,25 @@ class TransactionDriver : public LeaderService {
   void tick() override {
     if (!std::exchange(has_recovered_, true)) {
       for (Record& record : list_transactions(*context_.get_snapshot())) {
-        start(std::move(record));
+        start(std::move(record), /*may_have_left=*/true);
       }
     }
     for (Progress* progress : std::exchange(delayed_, {})) advance(*progress);
+    measure_stall();
   }
 
   void handle_event(const std::any& event) override {
-    start(std::any_cast<const TransactionStarted&>(event).transaction);
+    start(std::any_cast<const TransactionStarted&>(event).transaction, /*may_have_left=*/false);
   }
 
  private:
   /// Either has one call in flight or is in `delayed_`.
   struct Progress {
     Record record;
+    bool may_have_left = true;  ///< Some leader may have sent a hop to another shard.
     int busy_count = 0;
-    bool is_confirmed = false;  ///< The last hop on this shard is.
+    bool is_confirmed = false;                 ///< The last hop on this shard is.
+    std::optional<TimePoint> wait_start_time;  ///< For that confirmation.
     /// Applies only to the first hop of a mkdir.
     TimePoint abandonment_time = TimePoint::max();
   };
@@ -57,9 +71,10 @@ class TransactionDriver : public LeaderService {
     size_t depth = 0;
   };
 
-  void start(Record record) {
+  void start(Record record, bool may_have_left) {
     const uint64_t id = record.id();
-    const auto [position, is_new] = transactions_.try_emplace(id, Progress{std::move(record)});
+    const auto [position, is_new] =
+        transactions_.try_emplace(id, Progress{std::move(record), may_have_left});
     if (!is_new) return;
     Progress& progress = position->second;
     if (is_undecided_mkdir(progress.record))
@@ -124,14 +139,56 @@ class TransactionDriver : public LeaderService {
     if (shard == context_.get_shard_id()) {
       context_.propose(op::kAdvanceTransaction, request, pb::PRIORITY_FOREGROUND, callback);
     } else if (progress.is_confirmed) {
+      progress.may_have_left = true;
       context_.call_shard(op::kAdvanceTransaction, shard, request, callback);
     } else {
-      // Otherwise an old disk could take this shard's part back, and leave that of `shard`.
-      context_.confirm_applied_entries([this, &progress, cycle_errno](const Status& status) {
-        progress.is_confirmed = status.has_value();
-        status ? send(progress, cycle_errno) : delayed_.push_back(&progress);
-      });
+      send_after_confirmation(progress, cycle_errno);
     }
+  }
+
+  /// Otherwise an old disk could take this shard's part back, and leave that of the next shard.
+  void send_after_confirmation(Progress& progress, std::optional<int> cycle_errno) {
+    const TimePoint start_time = progress.wait_start_time.value_or(context_.get_time());
+    progress.wait_start_time = start_time;
+    context_.confirm_applied_entries(
+        [this, &progress, start_time, cycle_errno](const Status& status) {
+          progress.is_confirmed = status.has_value();
+          if (status) {
+            record_confirmation(start_time);
+          } else if (!progress.may_have_left && is_worth_aborting(progress.record) &&
+                     context_.get_time() - start_time >= confirmation_timeout_) {
+            mark_aborted(progress.record);
+            if (!stall_start_time_) stall_start_time_ = start_time;
+          } else {
+            return delayed_.push_back(&progress);
+          }
+          send(progress, cycle_errno);
+        });
+  }
+
+  /// Makes the next hop release the locks. Reads would otherwise wait for a witness, as changes do.
+  void mark_aborted(Record& record) const {
+    *record.mutable_error() = rpc::encode_error(
+        make_error(ErrorCode::kExpiredIntent, "shard {} has not confirmed transaction {:#x}",
+                   context_.get_shard_id(), record.id())
+            .error());
+    record.set_stage(Record::STAGE_FINISH);
+    record.add_unfinished_shards(context_.get_shard_id());
+  }
+
+  /// Confirmations that are slow, but succeed, must not abort every attempt.
+  void record_confirmation(TimePoint start_time) {
+    confirmation_timeout_ =
+        std::max(kMinConfirmationTimeout, 2 * (context_.get_time() - start_time));
+  }
+
+  /// Continues the wait of an aborted transaction, to learn how long it would have taken.
+  void measure_stall() {
+    if (!stall_start_time_ || std::exchange(is_measuring_stall_, true)) return;
+    context_.confirm_applied_entries([this](const Status& status) {
+      is_measuring_stall_ = false;
+      if (status) record_confirmation(std::exchange(stall_start_time_, {}).value_or(TimePoint()));
+    });
   }
 
   void handle_reply(Progress& progress, Result<Record> reply) {
@@ -139,7 +196,9 @@ class TransactionDriver : public LeaderService {
       transactions_.erase(progress.record.id());
     } else if (reply) {
       const bool was_remote = get_next_shard(progress.record) != context_.get_shard_id();
-      progress = {.record = std::move(*reply), .is_confirmed = was_remote};
+      progress = {.record = std::move(*reply),
+                  .may_have_left = progress.may_have_left,
+                  .is_confirmed = was_remote};
       advance(progress);
     } else if (reply.error().code == ErrorCode::kBusy &&
                ++progress.busy_count <= kImmediateRetryCount) {
@@ -169,6 +228,9 @@ class TransactionDriver : public LeaderService {
   bool has_recovered_ = false;
   std::map<uint64_t, Progress> transactions_;
   std::vector<Progress*> delayed_;
+  std::optional<TimePoint> stall_start_time_;
+  bool is_measuring_stall_ = false;
+  Duration confirmation_timeout_ = kMinConfirmationTimeout;
 };
 
 }  // namespace

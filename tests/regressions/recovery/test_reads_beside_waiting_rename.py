@@ -1,4 +1,4 @@
-"""ND3: a rename between shards that waits for the witnesses blocks reads of its directory."""
+"""ND3: a rename between shards that waits for the witnesses must not block reads."""
 
 import multiprocessing
 import os
@@ -8,10 +8,9 @@ import pytest
 
 from small_cluster import (DEPOT_NAMES, create_small_cluster, try_start_processes,
                            wait_for_witnesses)
-from support import call_with_timeout, create_directory_on_shard, known_bug
+from support import call_with_timeout, create_directory_on_shard
 
 
-@known_bug("ND3", is_race=True)
 @pytest.mark.parametrize("target_shard", [pytest.param(1, id="other_shard"),
                                           pytest.param(0, id="control")])
 def test_reads_work_while_changes_wait(cluster, target_shard):
@@ -28,7 +27,10 @@ def test_reads_work_while_changes_wait(cluster, target_shard):
     renamer = multiprocessing.Process(target=os.rename, args=(source / "file", target / "new"))
     renamer.start()
     time.sleep(2)
-    names = call_with_timeout(lambda: os.listdir(other_mount / "source"), 10)
+    names = call_with_timeout(lambda: os.listdir(other_mount / "source"), 30)
     try_start_processes(cluster, *DEPOT_NAMES)
-    renamer.join(20)
-    assert names is not None, "the listing of the source directory blocked for 10 s"
+    renamer.join(60)
+    assert names is not None, "the listing of the source directory blocked for 30 s"
+    assert renamer.exitcode == 0
+    assert os.listdir(other_mount / "source") == []
+    assert sorted(os.listdir(other_mount / "target")) == ["file", "new"]
