@@ -27,7 +27,7 @@ MEASURES = {"bytes": ("MiB", 1 << 20), "buffer_bytes": ("MiB buffers", 1 << 20),
             "other_bytes": ("MiB other", 1 << 20), "threads": ("threads", 1),
             "descriptors": ("descriptors", 1)}
 BUFFER_METRICS = {"mount": ("exnode_client_read_cache_bytes", "exnode_client_dirty_bytes"),
-                  "meta": ("exnode_meta_write_buffer_bytes",)}
+                  "meta": ("exnode_meta_write_buffer_bytes", "exnode_meta_block_cache_bytes")}
 METRICS_TIMEOUT = 0.3  # a paused process does not answer
 
 Series = list[tuple[float, int]]  # time, value

@@ -150,6 +150,7 @@ class MetaNode final : public Daemon {
         reply_runtime_.start_periodic_timer(kReplicaTickInterval, [this] { heartbeats_.tick(); });
     TRY(server_.listen(config_.listen_address));
     heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
+      replicas_.publish_memory_usage();
       pb::MetaNodeHeartbeatRequest request;
       request.set_node(config_.node_id);
       request.set_format_version(op::kFormatVersion);

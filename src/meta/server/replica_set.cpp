@@ -5,6 +5,7 @@
 
 #include "common/file.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/store/store_memory.h"
 
 namespace exnode::meta {
 namespace {
@@ -106,6 +107,8 @@ void ReplicaSet::tick() {
   lock.unlock();
   for (const auto& [shard, replica] : replicas) replica->tick();
 }
+
+void ReplicaSet::publish_memory_usage() const { memory_->publish_usage(); }
 
 Result<std::shared_ptr<raft::StateMachine>> ReplicaSet::open_state_machine(
     ShardId shard, std::shared_ptr<raft::Group> group) {

@@ -31,6 +31,7 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// Returns the most sessions that one of the shards with a leader on this node has.
   size_t count_sessions() const;
   void tick();
+  void publish_memory_usage() const;
 
   Result<std::shared_ptr<raft::StateMachine>> open_state_machine(
       ShardId shard, std::shared_ptr<raft::Group> group) override;

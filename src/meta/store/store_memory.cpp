@@ -46,4 +46,9 @@ void StoreMemory::update_table_bytes(size_t old_bytes, size_t new_bytes) {
   capacity_gauge.Set(static_cast<double>(capacity));
 }
 
+void StoreMemory::publish_usage() const {
+  static auto& gauge = get_gauge("exnode_meta_block_cache_bytes", "Memory of the cached blocks.");
+  gauge.Set(static_cast<double>(block_cache_->GetUsage()));
+}
+
 }  // namespace exnode::meta

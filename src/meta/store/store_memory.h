@@ -26,6 +26,8 @@ class StoreMemory {
   /// Records a change in the uncompressed size of one store's table files. RocksDB keeps the blocks
   /// of deleted files until its cache is full, so the capacity follows the size of the live ones.
   void update_table_bytes(size_t old_bytes, size_t new_bytes);
+  /// Sets the metric of the block cache's usage.
+  void publish_usage() const;
 
  private:
   const size_t total_bytes_;
