@@ -12,6 +12,20 @@ grace period.
 
 **Rejected:** Saving the key itself, which would put the secret into a second file.
 
-**Limit:** The old key is valid for the few seconds that the rotation takes. Lost rules must still be set again.
+**Limit:** The old key is valid for the few seconds that the rotation takes.
 
 **Test:** `tests/regressions/recovery/test_rotation_after_rollback.py`.
+
+## Rules
+
+Policies and revocations only accumulate, so a node can merge its saved ones at any time. Rules replace each other, and a node that returns late must not undo those that an operator has applied since the
+rollback. Their version is a log index, which says nothing across two histories, and a clock would be a guess.
+
+From format version 5, each `set_rules` therefore appends an ID to a list of revisions. Each node saves the rules, their text and that list as `rules.NODE_ID`, and offers them after its start and each change.
+Shard 0 adopts them only if its own latest revision is an earlier one of that list.
+
+**Cost:** In a cluster with rules, each node logs one command at its start and after each change of them.
+
+**Limit:** Rules that were applied before version 5, or over 1,023 revisions after the restored state, do not return.
+
+**Test:** `tests/regressions/recovery/test_rules_lost_in_rollback.py`.

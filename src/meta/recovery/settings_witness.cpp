@@ -6,6 +6,7 @@
 #include "meta/cluster/map_settings.h"
 #include "meta/recovery/saved_nodes.h"
 #include "meta/server/map_file.h"
+#include "protocol/operations/rule_history.h"
 #include "protocol/operations/security.h"
 
 namespace exnode::meta {
@@ -28,6 +29,32 @@ SettingsWitness::SettingsWitness(const std::filesystem::path& directory, NodeId 
 Status SettingsWitness::follow_map(const pb::ClusterMap& map, client::MetaClient& client) {
   if (std::exchange(saved_nodes_version_, map.version()) != map.version())
     TRY(save_nodes(path_.parent_path(), node_id_, map));
+  // First, as the rules may name a lost policy.
+  TRY(follow_settings(map, client));
+  return follow_rules(map, client);
+}
+
+Status SettingsWitness::follow_rules(const pb::ClusterMap& map, client::MetaClient& client) {
+  if (map.format_version() < op::kRestoreRules.format_version ||
+      followed_rule_version_ == map.rule_set().version()) {
+    return {};
+  }
+  const auto path = path_.parent_path() / fmt::format("rules.{}", node_id_);
+  pb::RuleHistory saved;
+  if (const auto status = load_node_file(path, node_id_, saved); !status) {
+    spdlog::error("ignoring the saved rules: {}", status.error());
+    saved.Clear();
+  }
+  if (saved.has_document() || map.rule_set().version() != 0) {
+    const pb::RuleHistory current =
+        TRY(client.call(op::kRestoreRules, kRootShard, saved, {.timeout = kRootShardTimeout}));
+    TRY(save_node_file(path, node_id_, op::kRestoreRules.format_version, current));
+  }
+  followed_rule_version_ = map.rule_set().version();
+  return {};
+}
+
+Status SettingsWitness::follow_settings(const pb::ClusterMap& map, client::MetaClient& client) {
   if (map.version() <= followed_version_ ||
       map.format_version() < op::kRestoreSettings.format_version) {
     return {};

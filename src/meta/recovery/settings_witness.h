@@ -8,8 +8,8 @@
 
 namespace exnode::meta {
 
-/// Keeps the cluster map's settings (map_settings.h) in a file outside the node's data_dir, and
-/// returns them to a shard 0 that has lost them.
+/// Keeps the cluster map's settings (map_settings.h) and rules in files outside the node's
+/// data_dir, and returns them to a shard 0 that has lost them.
 class SettingsWitness {
  public:
   /// Loads the node's file in `directory`. An unreadable one is logged and ignored.
@@ -22,9 +22,13 @@ class SettingsWitness {
   bool is_revoked(const pb::ClusterMap& map, const rpc::Identity& peer) const;
 
  private:
+  Status follow_settings(const pb::ClusterMap& map, client::MetaClient& client);
+  Status follow_rules(const pb::ClusterMap& map, client::MetaClient& client);
+
   const std::filesystem::path path_;
   const NodeId node_id_;
   uint64_t followed_version_ = 0;
+  std::optional<uint64_t> followed_rule_version_;
   uint64_t saved_nodes_version_ = 0;  ///< Of the last map that was passed to save_nodes().
   mutable std::mutex mutex_;          ///< Guards `settings_` against follow_map().
   pb::ClusterMap settings_;

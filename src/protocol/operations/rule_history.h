@@ -1,0 +1,13 @@
+#pragma once
+
+#include "proto/rule_history.pb.h"
+#include "protocol/operations/operation.h"
+
+namespace exnode::op {
+
+/// On shard 0. Adopts the request's rules if they descend from the stored ones. Returns the rules
+/// that are then stored.
+inline constexpr Operation<pb::RuleHistory, pb::RuleHistory> kRestoreRules{
+    {1050, "restore_rules", Kind::kIdempotentCommand, kMeta, 5}, kCacheNeutral};
+
+}  // namespace exnode::op
