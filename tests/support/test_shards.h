@@ -8,6 +8,7 @@
 #include "meta/shard.h"
 #include "meta/store/memory_store.h"
 #include "protocol/operations/session.h"
+#include "support/command_size.h"
 
 namespace exnode::meta {
 
@@ -194,8 +195,11 @@ class TestShards {
 
   /// Decides the outcome of each LeaderContext::call_shard. A drop fails it with kUnavailable.
   std::function<Delivery(const op::Descriptor&, ShardId source, ShardId target)> call_filter;
+  /// A service's proposal for which this returns false fails with kBusy.
+  std::function<bool(const op::Descriptor&)> proposal_filter;
   Duration wall_clock_error{};
   // Effects since the test last cleared them.
+  size_t max_command_bytes = 0;
   std::vector<LeaseKey> invalidated;
   std::vector<LeaseKey> lease_offers;
   std::vector<std::pair<SessionId, op::Signal>> signals;
@@ -232,6 +236,10 @@ class TestShards {
 
     void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority /*priority*/,
                      RawCallback callback) override {
+      if (owner.proposal_filter && !owner.proposal_filter(operation)) {
+        return bind(std::move(callback))(
+            make_error(ErrorCode::kBusy, "{} was refused", operation.name));
+      }
       owner.tasks_.emplace_back([&owner = owner, shard = shard, done = bind(std::move(callback)),
                                  entry = owner.make_entry(operation, body)]() mutable {
         owner.apply_entry(shard, entry, std::move(done));
@@ -367,6 +375,9 @@ class TestShards {
     Overlay overlay(store);
     CommandOutcome outcome =
         apply_command(registry_, shard, overlay, ++shards_[shard].index, entry);
+    const size_t byte_count = count_written_bytes(overlay);
+    CHECK(byte_count <= kMaxCommandBytes);
+    max_command_bytes = std::max(max_command_bytes, byte_count);
     store.write_changes(overlay);
     std::ranges::move(outcome.reply.invalidated, std::back_inserter(invalidated));
     std::ranges::move(outcome.lease_offers, std::back_inserter(lease_offers));

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "meta/layout/copy_table.h"
+#include "meta/layout/exnode_trim.h"
 #include "meta/layout/number_record.h"
 #include "meta/layout/segment_table.h"
 #include "meta/layout_changes.h"
@@ -14,6 +15,8 @@ namespace {
 
 /// A reply of kGetCopies takes no further file once it has visited this many extents.
 constexpr size_t kMaxVisitedExtents = 16384;
+/// Marks an evicted file whose remaining copies await kExpireCopies. They stay valid until then.
+constexpr int64_t kEvictedExpiryNs = 1;
 
 Key make_file_key(InodeId inode) { return make_layout_key(LayoutTable::kCachedFiles, inode); }
 Key make_prefetch_key(InodeId inode) { return make_layout_key(LayoutTable::kPrefetches, inode); }
@@ -31,16 +34,44 @@ void queue_prefetch(CommandContext& context, InodeId inode) {
   store_number(context.store, make_prefetch_key(inode), context.index);
 }
 
-void erase_cached_file(CommandContext& context, SegmentEditor& segments, InodeId inode,
-                       const pb::CachedFile& record) {
-  CopyEditor copies(context.store, segments, inode);
-  copies.drop_range(0, kEndOfOffsets);
-  copies.flush();
+void erase_records(CommandContext& context, InodeId inode, const pb::CachedFile& record) {
   context.store.erase(make_file_key(inode));
   context.store.erase(make_expiry_key(inode, record));
   context.store.erase(make_prefetch_key(inode));
-  add_layout_change(context, {.inode = inode, .end = kEndOfOffsets});
 }
+
+/// Erases cached files within one command's budget of extents, and marks the rest as evicted.
+class CachedFileEraser {
+ public:
+  explicit CachedFileEraser(CommandContext& context) : context_(context), segments_(context) {}
+
+  void erase_file(InodeId inode, pb::CachedFile record) {
+    uint64_t end = kEndOfOffsets;
+    if (context_.format_version >= kTrimFormatVersion) {
+      const auto spend_budget = [&](const Extent& extent) {
+        if (extent_budget_ == 0) end = extent.offset;
+        return extent_budget_ > 0 && extent_budget_-- > 0;
+      };
+      scan_extents(context_.store, inode, 0, kEndOfOffsets, spend_budget, LayoutTable::kCopyPages);
+    }
+    CopyEditor copies(context_.store, segments_, inode);
+    copies.drop_range(0, end);
+    copies.flush();
+    erase_records(context_, inode, record);
+    if (end == kEndOfOffsets) return add_layout_change(context_, {.inode = inode, .end = end});
+    record.set_expiry_ns(kEvictedExpiryNs);
+    context_.store.store(make_file_key(inode), record);
+    context_.store.put(make_expiry_key(inode, record), {});
+    context_.events.emplace_back(CopyExpirySet{kEvictedExpiryNs});
+  }
+
+  void flush() { segments_.flush(); }
+
+ private:
+  CommandContext& context_;
+  SegmentEditor segments_;
+  size_t extent_budget_ = kExtentsPerTrim;
+};
 
 /// Returns null unless `id` is a closed segment with live copies.
 const pb::SegmentRecord* find_droppable_segment(SegmentEditor& segments, SegmentId id) {
@@ -128,29 +159,28 @@ Result<pb::Empty> finish_prefetches(CommandContext& context,
 Result<pb::EvictReply> evict_files(CommandContext& context, const pb::EvictRequest& request) {
   TRY(check_file_count(request.inodes_size()));
   pb::EvictReply reply;
-  SegmentEditor segments(context);
+  CachedFileEraser eraser(context);
   for (const InodeId id : request.inodes()) {
     const auto record = find_cached_file(context.store, id);
     if (!record) continue;
     if (context.caller.can_access(TRY(load_inode(context.store, id)).uid()) ||
         (record->has_user() && context.caller.can_access(record->user()))) {
-      erase_cached_file(context, segments, id, *record);
+      eraser.erase_file(id, *record);
     } else {
       reply.add_refused_inodes(id);
     }
   }
-  segments.flush();
+  eraser.flush();
   return reply;
 }
 
 Result<pb::Empty> expire_copies(CommandContext& context, const pb::ExpireCopiesRequest& request) {
-  SegmentEditor segments(context);
+  CachedFileEraser eraser(context);
   for (const InodeId id : request.inodes()) {
     const auto record = find_cached_file(context.store, id);
-    if (record && record->expiry_ns() <= context.time_ns)
-      erase_cached_file(context, segments, id, *record);
+    if (record && record->expiry_ns() <= context.time_ns) eraser.erase_file(id, *record);
   }
-  segments.flush();
+  eraser.flush();
   return pb::Empty();
 }
 
@@ -184,7 +214,7 @@ Result<pb::GetCopiesReply> get_copies(QueryContext& context, const pb::GetCopies
     const auto inode = find_inode(context.store, id);
     status.set_is_on_cache_tier(inode && is_on_cache_tier(inode->policy(), context.cluster));
     auto record = find_cached_file(context.store, id);
-    if (!record) continue;
+    if (!record || record->expiry_ns() == kEvictedExpiryNs) continue;
     *status.mutable_record() = std::move(*record);
     status.set_is_pending(get_prefetch_index(context.store, id) != 0);
     visited_count += count_copies(context, status);
@@ -204,9 +234,12 @@ void drop_deleted_copies(CommandContext& context, const InodeDeleted& deleted) {
   if (context.format_version < kCopyFormatVersion || !S_ISREG(deleted.inode.mode())) return;
   const auto record = find_cached_file(context.store, deleted.inode.id());
   if (!record) return;
-  SegmentEditor segments(context);
-  erase_cached_file(context, segments, deleted.inode.id(), *record);
-  segments.flush();
+  // The trim also drops the copies.
+  if (has_trim(context.store, deleted.inode.id()))
+    return erase_records(context, deleted.inode.id(), *record);
+  CachedFileEraser eraser(context);
+  eraser.erase_file(deleted.inode.id(), *record);
+  eraser.flush();
 }
 
 }  // namespace exnode::meta

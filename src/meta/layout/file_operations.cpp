@@ -12,6 +12,8 @@
 #include "meta/layout/copy_table.h"
 #include "meta/layout/data_changes.h"
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/exnode_trim.h"
+#include "meta/layout/garbage_collection.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
@@ -176,6 +178,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   pb::Inode& inode = *reply.mutable_inode() =
       TRY(load_regular_file(context.store, request.inode()));
   const std::vector<Extent> extents = TRY(resolve_extents(request, inode.size()));
+  if (!extents.empty()) TRY(check_trim(context, inode, extents.back().get_end()));
   TRY(check_commit_conditions(context, inode, request, extents));
   TRY(check_inode_flags(inode, extents.empty() || extents.front().offset >= inode.size()));
 
@@ -224,10 +227,17 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
   const uint64_t offset = request.offset();
   TRY(check_file_range(offset, request.length()));
   TRY(check_inode_flags(inode, request.mode() == pb::ResizeRequest::MODE_EXTEND));
+  const bool is_punch = request.mode() == pb::ResizeRequest::MODE_PUNCH_HOLE;
+  TRY(check_trim(context, inode, is_punch ? offset + request.length() : offset));
   const uint64_t old_size = inode.size();
   switch (request.mode()) {
     case pb::ResizeRequest::MODE_TRUNCATE:
-      inode.set_size(unmap_range(context, inode, offset, inode.size()));
+      if (try_trim_truncated_file(context, inode, offset)) {
+        queue_truncated_exnode(context, inode.id());
+        inode.set_size(offset);
+      } else {
+        inode.set_size(unmap_range(context, inode, offset, inode.size()));
+      }
       reply.set_is_complete(inode.size() == offset);
       break;
     case pb::ResizeRequest::MODE_EXTEND:
@@ -244,7 +254,7 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown resize mode {}", int(request.mode()));
   }
-  if (request.mode() == pb::ResizeRequest::MODE_PUNCH_HOLE) {
+  if (is_punch) {
     record_removal(context, inode, offset, offset + request.length());
   } else {
     record_removal(context, inode, inode.size(), old_size);
@@ -275,7 +285,10 @@ pb::GetLayoutReply build_layout(const QueryContext& context, const pb::GetLayout
   if (inode.mapped_bytes() == 0) return reply;
 
   absl::flat_hash_set<SegmentId> listed_segments;
-  scan_file([&](const Extent& extent) {
+  scan_file([&](const Extent& stored_extent) {
+    // A trim may still have extents beyond the size.
+    if (stored_extent.offset >= inode.size()) return false;
+    const Extent extent = stored_extent.clip(0, inode.size());
     const ReplyLimits& limits = extent.offset - request.offset() < request.length()
                                     ? kRequestedRangeLimits
                                     : kPrefetchLimits;

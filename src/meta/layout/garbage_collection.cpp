@@ -1,8 +1,12 @@
 #include "meta/layout/garbage_collection.h"
 
+#include <sys/stat.h>
+
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/exnode_trim.h"
 #include "meta/layout/release_holds.h"
 #include "meta/layout/segment_editor.h"
+#include "meta/snapshots/file_versions.h"
 
 namespace exnode::meta {
 namespace {
@@ -26,27 +30,56 @@ bool purge_pages(CommandContext& context, InodeId inode, size_t page_limit) {
   return start == 0;
 }
 
-}  // namespace
-
-void delete_exnode(CommandContext& context, const pb::Inode& inode) {
-  if (inode.mapped_bytes() == 0 || purge_pages(context, inode.id(), 1)) return;
-  context.store.put(make_layout_key(LayoutTable::kDeletedExnodes, context.index, inode.id()), {});
+void queue_exnode(CommandContext& context, LayoutTable table, InodeId inode) {
+  context.store.put(make_layout_key(table, context.index, inode), {});
   context.events.emplace_back(GarbageQueued{});
 }
 
-Result<pb::CollectGarbageReply> purge_exnodes(CommandContext& context,
-                                              const pb::CollectGarbageRequest& request) {
+/// `run_step` returns true once it has finished an exnode.
+pb::CollectGarbageReply process_exnodes(CommandContext& context, LayoutTable table,
+                                        const pb::CollectGarbageRequest& request,
+                                        absl::FunctionRef<bool(InodeId)> run_step) {
   pb::CollectGarbageReply reply;
   for (const auto& entry : request.entries()) {
-    const Key key = make_layout_key(LayoutTable::kDeletedExnodes, entry.log_index(), entry.id());
+    const Key key = make_layout_key(table, entry.log_index(), entry.id());
     if (context.store.get(key)) {
-      if (!purge_pages(context, entry.id(), kPurgePageLimit)) break;
+      if (!run_step(entry.id())) break;
       context.store.erase(key);
     }
     reply.set_finished_count(reply.finished_count() + 1);
     if (reply.finished_count() == kExnodesPerPurge) break;
   }
   return reply;
+}
+
+}  // namespace
+
+void delete_exnode(CommandContext& context, const pb::Inode& inode) {
+  if (!S_ISREG(inode.mode())) return;
+  if (!try_trim_deleted_file(context, inode)) {
+    preserve_deleted_file(context, inode);
+    if (inode.mapped_bytes() == 0 || purge_pages(context, inode.id(), 1)) return;
+  }
+  queue_exnode(context, LayoutTable::kDeletedExnodes, inode.id());
+}
+
+void queue_truncated_exnode(CommandContext& context, InodeId inode) {
+  if (!advance_trim(context, inode)) queue_exnode(context, LayoutTable::kTruncatedExnodes, inode);
+}
+
+Result<pb::CollectGarbageReply> trim_exnodes(CommandContext& context,
+                                             const pb::CollectGarbageRequest& request) {
+  return process_exnodes(context, LayoutTable::kTruncatedExnodes, request,
+                         [&](InodeId inode) { return advance_trim(context, inode); });
+}
+
+Result<pb::CollectGarbageReply> purge_exnodes(CommandContext& context,
+                                              const pb::CollectGarbageRequest& request) {
+  return process_exnodes(context, LayoutTable::kDeletedExnodes, request, [&](InodeId inode) {
+    // A deletion before kTrimFormatVersion has already passed all extents to the snapshots.
+    return has_trim(context.store, inode) ? advance_trim(context, inode)
+                                          : purge_pages(context, inode, kPurgePageLimit);
+  });
 }
 
 Result<pb::CollectGarbageReply> drop_segments(CommandContext& context,
@@ -126,14 +159,16 @@ void GarbageService::propose_batch(Queue& queue) {
   }
   if (command.entries().empty()) return;
   queue.is_proposing = true;
-  context_.propose(queue.operation, command, pb::PRIORITY_REPAIR,
-                   [this, &queue](Result<pb::CollectGarbageReply> reply) {
-                     queue.is_proposing = false;
-                     if (!reply) return;
-                     queue.entries.erase(queue.entries.begin(),
-                                         queue.entries.begin() + reply->finished_count());
-                     propose_batch(queue);
-                   });
+  // A writer may be waiting for the end of a truncation.
+  const pb::Priority priority =
+      queue.table == LayoutTable::kTruncatedExnodes ? pb::PRIORITY_FOREGROUND : pb::PRIORITY_REPAIR;
+  context_.propose(
+      queue.operation, command, priority, [this, &queue](Result<pb::CollectGarbageReply> reply) {
+        queue.is_proposing = false;
+        if (!reply) return;
+        queue.entries.erase(queue.entries.begin(), queue.entries.begin() + reply->finished_count());
+        propose_batch(queue);
+      });
 }
 
 }  // namespace exnode::meta

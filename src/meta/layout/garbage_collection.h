@@ -10,7 +10,11 @@ namespace exnode::meta {
 
 /// Deletes a small exnode at once, and queues a large one for kPurgeExnodes.
 void delete_exnode(CommandContext& context, const pb::Inode& inode);
+/// Unmaps the first part of a trim that a truncation has started, and queues it for kTrimExnodes.
+void queue_truncated_exnode(CommandContext& context, InodeId inode);
 
+Result<pb::CollectGarbageReply> trim_exnodes(CommandContext& context,
+                                             const pb::CollectGarbageRequest& request);
 Result<pb::CollectGarbageReply> purge_exnodes(CommandContext& context,
                                               const pb::CollectGarbageRequest& request);
 Result<pb::CollectGarbageReply> drop_segments(CommandContext& context,
@@ -18,9 +22,9 @@ Result<pb::CollectGarbageReply> drop_segments(CommandContext& context,
 Result<pb::CollectGarbageReply> release_held_allocations(CommandContext& context,
                                                          const pb::CollectGarbageRequest& request);
 
-/// Proposes the bounded commands that purge deleted exnodes, that drop dead segments after a grace
-/// period in which readers with a stale exnode can finish, and that release allocations whose hold
-/// has ended.
+/// Proposes the bounded commands that purge deleted and truncated exnodes, that drop dead segments
+/// after a grace period in which readers with a stale exnode can finish, and that release
+/// allocations whose hold has ended.
 class GarbageService : public LeaderService {
  public:
   explicit GarbageService(LeaderContext& context) : context_(context) {}
@@ -49,7 +53,8 @@ class GarbageService : public LeaderService {
   void propose_batch(Queue& queue);
 
   LeaderContext& context_;
-  std::array<Queue, 3> queues_{{{LayoutTable::kDeletedExnodes, op::kPurgeExnodes, false},
+  std::array<Queue, 4> queues_{{{LayoutTable::kTruncatedExnodes, op::kTrimExnodes, false},
+                                {LayoutTable::kDeletedExnodes, op::kPurgeExnodes, false},
                                 {LayoutTable::kDeadSegments, op::kDropSegments, true},
                                 {LayoutTable::kHeldAllocations, op::kReleaseHeld, false}}};
 };

@@ -16,6 +16,8 @@ inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> k
     {253, "drop_segments", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kPurgeExnodes{
     {254, "purge_exnodes", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kTrimExnodes{
+    {1147, "trim_exnodes", Kind::kIdempotentCommand, kInternal, 5}};
 inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kReleaseHeld{
     {1309, "release_held", Kind::kIdempotentCommand, kInternal, 4}};
 

@@ -37,6 +37,7 @@ void register_layout(Registry& registry) {
 
   registry.add_service<GarbageService, GarbageQueued>();
   registry.add_command(op::kPurgeExnodes, purge_exnodes);
+  registry.add_command(op::kTrimExnodes, trim_exnodes);
   registry.add_command(op::kDropSegments, drop_segments);
   registry.add_command(op::kReleaseHeld, release_held_allocations);
   subscribe_to_mutation<InodeDeleted>(registry.hooks,

@@ -1,10 +1,9 @@
 #include "meta/snapshots/file_versions.h"
 
-#include <sys/stat.h>
-
 #include <ranges>
 
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/exnode_trim.h"
 #include "meta/namespace/keys.h"
 #include "meta/snapshots/version_editor.h"
 
@@ -21,9 +20,9 @@ struct Holder {
   pb::Inode record;  ///< Of the file in that snapshot.
 };
 
-/// Returns the latest live snapshot before `limit` in which `file` has a name.
+/// Returns the latest live snapshot before `limit` in which `file` has a name and `min_size` bytes.
 std::optional<Holder> find_holder(const Reader& store, const pb::ShardSnapshots& state,
-                                  InodeId file, uint64_t limit) {
+                                  InodeId file, uint64_t limit, uint64_t min_size = 0) {
   const Key key = make_key(NamespaceTable::kInodes, file);
   std::optional<std::string> old_record;
   for (const ShardSnapshot& snapshot : std::views::reverse(state.snapshots())) {
@@ -32,7 +31,8 @@ std::optional<Holder> find_holder(const Reader& store, const pb::ShardSnapshots&
       old_record = std::move(record);
     if (snapshot.is_deleted() || snapshot.id() >= limit) continue;
     auto record = parse_record<pb::Inode>(old_record ? *old_record : store.get(key).value_or(""));
-    if (record.link_count() > 0) return Holder{snapshot.id(), std::move(record)};
+    if (record.link_count() > 0 && record.size() >= min_size)
+      return Holder{snapshot.id(), std::move(record)};
   }
   return std::nullopt;
 }
@@ -145,11 +145,32 @@ void preserve_replaced_range(CommandContext& context, const RangeReplaced& range
   preserve_range(context, range.segments, range.inode, range.begin, range.end);
 }
 
-void preserve_deleted_file(CommandContext& context, const InodeDeleted& deleted) {
-  if (!S_ISREG(deleted.inode.mode()) || deleted.inode.snapshot_file() != 0) return;
+void preserve_deleted_file(CommandContext& context, const pb::Inode& file) {
+  if (file.snapshot_file() != 0) return;
   SegmentEditor segments(context);
-  preserve_range(context, segments, deleted.inode.id(), 0, deleted.inode.size());
+  preserve_range(context, segments, file.id(), 0, file.size());
   segments.flush();
+}
+
+uint64_t preserve_trimmed_prefix(CommandContext& context, SegmentEditor& segments, InodeId file,
+                                 uint64_t begin, uint64_t end) {
+  const pb::ShardSnapshots state = load_shard_snapshots(context.store);
+  // In a snapshot that follows the truncation, the file ends at or before `begin`.
+  const auto holder = find_holder(context.store, state, file, UINT64_MAX, begin + 1);
+  if (!holder) return end;
+  copy_uncovered_parts(context, segments, *holder,
+                       list_versions(context.store, state, *holder, UINT64_MAX), file, begin, end);
+  return std::min(end, holder->record.size());
+}
+
+uint64_t find_preservation_end(const Reader& store, InodeId file, uint64_t begin, uint64_t end,
+                               size_t range_limit) {
+  const pb::ShardSnapshots state = load_shard_snapshots(store);
+  const auto holder = find_holder(store, state, file, UINT64_MAX, begin + 1);
+  if (!holder) return end;
+  for (const InodeId version : list_versions(store, state, *holder, UINT64_MAX))
+    end = find_prefix_end(store, get_coverage_id(version), begin, end, range_limit);
+  return end;
 }
 
 void scan_snapshot_extents(const Reader& live, const SnapshotReader& snapshot, InodeId file,

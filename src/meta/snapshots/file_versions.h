@@ -12,7 +12,15 @@ namespace exnode::meta {
 
 void preserve_replaced_range(CommandContext& context, const RangeReplaced& range);
 /// Must precede the deletion of the file's exnode.
-void preserve_deleted_file(CommandContext& context, const InodeDeleted& deleted);
+void preserve_deleted_file(CommandContext& context, const pb::Inode& file);
+/// As preserve_replaced_range, for a range that the file may have lost before the latest snapshots.
+/// Serves one snapshot, and returns the end of the prefix that no other needs.
+uint64_t preserve_trimmed_prefix(CommandContext& context, SegmentEditor& segments, InodeId file,
+                                 uint64_t begin, uint64_t end);
+/// Returns the end of the longest prefix of [begin, end) in which no version of `file` covers more
+/// than `range_limit` separate ranges.
+uint64_t find_preservation_end(const Reader& store, InodeId file, uint64_t begin, uint64_t end,
+                               size_t range_limit);
 
 /// As scan_extents, for `file` in `snapshot`. `end` must not exceed its size there.
 void scan_snapshot_extents(const Reader& live, const SnapshotReader& snapshot, InodeId file,

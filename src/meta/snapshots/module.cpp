@@ -76,7 +76,6 @@ Result<pb::SnapshotQueryReply> query_snapshot(QueryContext& context,
 void register_snapshots(Registry& registry) {
   subscribe_to_mutation<InodeStored>(registry.hooks, preserve_inode);
   subscribe_to_mutation<RangeReplaced>(registry.hooks, preserve_replaced_range);
-  subscribe_to_mutation<InodeDeleted>(registry.hooks, preserve_deleted_file);
   registry.add_query(op::kGetShardSnapshots, get_shard_snapshots);
   registry.add_long_query(op::kQuerySnapshot, query_snapshot);
   register_snapshot_pause(registry);

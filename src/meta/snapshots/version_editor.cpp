@@ -5,6 +5,7 @@
 #include "exnode/inode_flags.h"
 #include "exnode/link_names.h"
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/exnode_trim.h"
 #include "meta/layout/prepared_swaps.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
@@ -116,7 +117,7 @@ InodeId find_version(const Reader& store, uint64_t snapshot, InodeId file) {
 void add_to_version(CommandContext& context, SegmentEditor& segments, uint64_t snapshot,
                     const pb::Inode& file, InodeId source,
                     std::span<const std::pair<uint64_t, uint64_t>> ranges) {
-  const pb::Inode source_record = find_inode(context.store, source).value();
+  const pb::Inode source_record = load_extent_owner(context.store, source);
   const InodeId id = find_version(context.store, snapshot, file.id());
   pb::Inode version = id != 0 ? find_inode(context.store, id).value()
                               : create_version(context, snapshot, file, source_record);

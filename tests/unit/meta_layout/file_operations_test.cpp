@@ -207,6 +207,8 @@ TEST_F(FileOperationsTest, ResizesAMillionExtentsAtOnceAndDeletesThemInBoundedSt
   EXPECT_EQ(resize_file(inode, pb::ResizeRequest::MODE_TRUNCATE, kExtentCount), 1);
   EXPECT_EQ(resize_file(inode, pb::ResizeRequest::MODE_PUNCH_HOLE, 1, kExtentCount / 2), 1);
   EXPECT_EQ(get_inode(inode).size(), kExtentCount);
+  EXPECT_EQ(get_inode(inode).mapped_bytes(), kExtentCount / 4);
+  shards.advance_time(kTickInterval);  // For the trim.
   EXPECT_EQ(find_segment(get_store(), id)->live_bytes(), kExtentCount / 4);
 
   delete_file(inode);

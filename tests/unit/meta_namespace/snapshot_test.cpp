@@ -1,6 +1,11 @@
+#include <ranges>
+
 #include "exnode/extent_map.h"
+#include "meta/layout/exnode_trim.h"
+#include "meta/layout/internal_operations.h"
 #include "meta/layout/keys.h"
 #include "meta/layout/segment_table.h"
+#include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/old_records.h"
 #include "meta/namespace/trash_table.h"
@@ -270,6 +275,146 @@ TEST(SnapshotModelTest, KeepsEachSnapshotAndOnlyItsBytesThroughRandomHistories) 
   }
 }
 
+/// One file with several times kExtentsPerTrim extents, whose trims advance only in chosen steps.
+class TrimHistory : public SnapshotCluster {
+ public:
+  static constexpr uint64_t kSize = 8 * kExtentsPerTrim;
+
+  explicit TrimHistory(uint64_t seed) : SnapshotCluster(seed) {
+    shards.proposal_filter = [this](const op::Descriptor& operation) {
+      return !holds_trims_ ||
+             (operation.id != op::kTrimExnodes.id && operation.id != op::kPurgeExnodes.id);
+    };
+    create_file();
+  }
+
+  void run_step() {
+    const uint64_t choice = draw_number(100);
+    if (choice < 20) {
+      const uint64_t offset = draw_number(kSize);
+      const uint64_t length = 1 + draw_number(3);
+      write_extents(offset / (1 + draw_number(8)), length, 1 + draw_number(1000));
+    } else if (choice < 40) {
+      resize_file(pb::ResizeRequest::MODE_TRUNCATE, draw_number(1 + size_ * 5 / 4));
+    } else if (choice < 45) {
+      resize_file(pb::ResizeRequest::MODE_PUNCH_HOLE, draw_number(kSize), draw_number(kSize / 4));
+    } else if (choice < 63) {
+      const std::string name = std::to_string(++name_count_);
+      const uint64_t id = create_snapshot(name).value().id();
+      images_[id] = {name, read_tree(0)};
+    } else if (choice < 71 && !images_.empty()) {
+      const auto image = std::next(images_.begin(), std::ssize(images_) * draw_number(100) / 100);
+      delete_snapshot(image->second.first);
+      images_.erase(image);
+      shards.advance_time(kTickInterval * draw_number(4));
+    } else if (choice < 79) {
+      CHECK(call(op::kRemove, kRootInode, make_remove_request(kRootInode, "file", false)));
+      CHECK(shards.run_until([&] { return !find_inode(shards.get_store(0), file_); }));
+      create_file();
+    } else {
+      const InodeId file = files_[files_.size() - 1 - draw_number(std::min(files_.size(), 3UL))];
+      shards.run_command(0, [&](CommandContext& context) {
+        context.format_version = op::kFormatVersion;
+        advance_trim(context, file);
+      });
+    }
+    trimming_step_count += has_trim(shards.get_store(0), file_) ? 1 : 0;
+  }
+
+  void check_files() {
+    for (const auto& [id, image] : images_)
+      ASSERT_TRUE(read_tree(id) == image.second) << "snapshot " << id;
+    pb::GetLayoutRequest request;
+    request.set_inode(file_);
+    request.set_length(kEndOfOffsets);
+    std::vector<uint64_t> offsets;
+    while (request.offset() != kEndOfOffsets) {
+      const auto layout = call(op::kGetLayout, file_, request).value();
+      ASSERT_EQ(layout.inode().size(), size_);
+      ASSERT_EQ(layout.inode().mapped_bytes(), mapped_offsets_.size());
+      for (const pb::Extent& extent : layout.extents()) {
+        for (uint64_t index = 0; index < extent.length(); ++index)
+          offsets.push_back(extent.offset() + index);
+      }
+      request.set_offset(layout.end_offset());
+    }
+    ASSERT_TRUE(std::ranges::equal(offsets, mapped_offsets_));
+  }
+
+  /// Lets the leader finish, and expects exactly the bytes that the file and the snapshots map.
+  void check_space() {
+    holds_trims_ = false;
+    shards.advance_time(5s);
+    check_files();
+    const auto ids = std::views::keys(images_);
+    EXPECT_EQ(sum_live_bytes(), count_mapped_bytes({ids.begin(), ids.end()}));
+    for (const InodeId file : files_) EXPECT_FALSE(has_trim(shards.get_store(0), file));
+  }
+
+  int trimming_step_count = 0;
+
+ private:
+  void create_file() {
+    files_.push_back(file_ = create(kRootInode, "file", S_IFREG));
+    size_ = 0;
+    mapped_offsets_.clear();
+    for (uint64_t offset = 0; offset < kSize; offset += 2048) write_extents(offset, 1, 1024);
+  }
+
+  void write_extents(uint64_t offset, uint64_t length, uint64_t extent_count) {
+    const uint64_t version = find_inode(shards.get_store(0), file_).value().data_version();
+    write_file(file_, offset, length, extent_count);
+    if (find_inode(shards.get_store(0), file_).value().data_version() == version) {
+      EXPECT_TRUE(has_trim(shards.get_store(0), file_));
+      return;
+    }
+    for (uint64_t index = 0; index < extent_count * length; ++index)
+      mapped_offsets_.insert(offset + index + index / length * length);
+    size_ = std::max(size_, offset + (2 * extent_count - 1) * length);
+  }
+
+  void resize_file(pb::ResizeRequest::Mode mode, uint64_t offset, uint64_t length = 0) {
+    pb::ResizeRequest request;
+    request.set_inode(file_);
+    request.set_mode(mode);
+    request.set_offset(offset);
+    request.set_length(length);
+    if (const auto reply = call(op::kResize, file_, request); !reply) {
+      EXPECT_EQ(reply.error().code, ErrorCode::kBusy);
+      EXPECT_GT(offset + length, size_);
+      return;
+    }
+    const bool is_truncation = mode == pb::ResizeRequest::MODE_TRUNCATE;
+    if (is_truncation) size_ = offset;
+    mapped_offsets_.erase(
+        mapped_offsets_.lower_bound(offset),
+        mapped_offsets_.lower_bound(is_truncation ? UINT64_MAX : offset + length));
+  }
+
+  bool holds_trims_ = true;
+  InodeId file_ = 0;
+  std::vector<InodeId> files_;
+  uint64_t size_ = 0;
+  std::set<uint64_t> mapped_offsets_;
+  std::map<uint64_t, std::pair<std::string, TreeImage>> images_;  ///< With the name, by ID.
+  int name_count_ = 0;
+};
+
+TEST(SnapshotModelTest, KeepsEachSnapshotThroughUnfinishedTruncationsAndDeletions) {
+  int trimming_step_count = 0;
+  for (uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TrimHistory history(seed);
+    for (int step = 0; step < 60; ++step) {
+      history.run_step();
+      if (step % 10 == 9) history.check_files();
+    }
+    history.check_space();
+    trimming_step_count += history.trimming_step_count;
+  }
+  EXPECT_GT(trimming_step_count, 30);
+}
+
 class SnapshotTest : public testing::Test, public SnapshotCluster {
  protected:
   static pb::SnapshotPause make_pause() {
@@ -339,6 +484,32 @@ TEST_F(SnapshotTest, ReadsLargeDirectoriesAndFilesAtEachStepOfADeletion) {
     ADD_FAILURE() << "inode " << get_key_number(key, 0) << " still has a page of extents";
     return false;
   });
+}
+
+TEST_F(SnapshotTest, TruncatesAndDeletesLargeFilesInBoundedCommands) {
+  constexpr uint64_t kSegmentCount = 2000;
+  constexpr uint64_t kExtentsPerSegment = 50;
+  const std::array files{create(kRootInode, "truncated", S_IFREG),
+                         create(kRootInode, "deleted", S_IFREG)};
+  for (const InodeId file : files) {
+    for (uint64_t index = 0; index < kSegmentCount; ++index)
+      write_file(file, 2 * kExtentsPerSegment * index, 1, kExtentsPerSegment);
+  }
+  const TreeImage expected = read_tree(0);
+  const uint64_t snapshot = create_snapshot("snapshot").value().id();
+  shards.max_command_bytes = 0;
+
+  pb::ResizeRequest request;
+  request.set_inode(files[0]);
+  request.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
+  EXPECT_EQ(call(op::kResize, files[0], request).value().inode().mapped_bytes(), 0);
+  CHECK(call(op::kRemove, kRootInode, make_remove_request(kRootInode, "deleted", false)));
+  shards.advance_time(1s);
+
+  EXPECT_LT(shards.max_command_bytes, 64 * 1024);
+  EXPECT_TRUE(read_tree(snapshot) == expected);
+  delete_snapshot("snapshot");
+  EXPECT_TRUE(shards.run_until([&] { return sum_live_bytes() == 0; }));
 }
 
 TEST_F(SnapshotTest, PausesNoShardWhileOneIsDown) {

@@ -7,6 +7,7 @@
 
 #include "common/hash.h"
 #include "meta/store/rocks_store.h"
+#include "support/command_size.h"
 #include "unit/meta_simulation/world.h"
 
 namespace exnode::meta {
@@ -103,6 +104,7 @@ std::shared_ptr<const StoreSnapshot> RocksStore::get_snapshot() const { return s
 
 void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
   VersionedSnapshot& current = directories.at(directory_).current;
+  CHECK(count_written_bytes(overlay) <= kMaxCommandBytes);  // Of a whole batch.
   current.digest += simulation::compute_digest_change(current, overlay);
   current.index = index;
   for (size_t family = 0; family < kFamilyCount; ++family) {

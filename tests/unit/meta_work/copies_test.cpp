@@ -3,6 +3,8 @@
 #include "exnode/space.h"
 #include "meta/copies/cached_files.h"
 #include "meta/layout/allocation_table.h"
+#include "meta/layout/copy_table.h"
+#include "meta/layout/exnode_trim.h"
 #include "protocol/operations/maintenance.h"
 #include "work_fixture.h"
 
@@ -269,6 +271,44 @@ TEST_F(CopiesTest, DeletionAndExpiryLeaveNoRecord) {
   shards_.advance_time(9s);
   EXPECT_EQ(get_copy(file).cached_bytes(), kMiB);
   shards_.advance_time(2s);
+  EXPECT_EQ(count_copy_records(), 0);
+}
+
+TEST_F(CopiesTest, ManyCopiesLeaveInBoundedCommands) {
+  constexpr uint64_t kExtentCount = 5 * kExtentsPerTrim;
+  const auto count_copies = [&](InodeId file) {
+    size_t count = 0;
+    scan_extents(
+        shards_.get_store(kRootShard), file, 0, kEndOfOffsets,
+        [&](const Extent&) { return ++count > 0; }, LayoutTable::kCopyPages);
+    return count;
+  };
+  const auto create_fragmented_copy = [&](const std::string& name) {
+    const InodeId file = create_cached_file(name, 2 * kExtentCount);
+    shards_.run_command(kRootShard, [&](CommandContext& context) {
+      SegmentEditor segments(context);
+      CopyEditor copies(context.store, segments, file);
+      for (uint64_t index = 0; index < kExtentCount; ++index)
+        copies.drop_range(2 * index, 2 * index + 1);
+      copies.flush();
+      segments.flush();
+    });
+    return file;
+  };
+  const InodeId evicted = create_fragmented_copy("evicted");
+  const InodeId truncated = create_fragmented_copy("truncated");
+  create_fragmented_copy("deleted");
+
+  evict_file(evicted);
+  EXPECT_FALSE(get_copy(evicted).has_record());
+  EXPECT_EQ(count_copies(evicted), kExtentCount - kExtentsPerTrim);
+  resize_file(truncated, pb::ResizeRequest::MODE_TRUNCATE, 0, 0);
+  EXPECT_EQ(count_copies(truncated), kExtentCount - kExtentsPerTrim);
+  remove_file(kRootInode, "deleted");
+  shards_.restart_leader(kRootShard);
+  shards_.advance_time(5s);
+  EXPECT_EQ(count_copies(truncated), 0);
+  evict_file(truncated);
   EXPECT_EQ(count_copy_records(), 0);
 }
 
