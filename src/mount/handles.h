@@ -56,8 +56,9 @@ struct OpenFile final : Handle {
   bool is_exported = false;
   /// The loss count up to which the user needs no report by syncfs. Guarded by the HandleTable.
   mutable uint64_t syncfs_loss_count = 0;
-  bool was_append_only = false;                          ///< The file, at the opening.
-  mutable std::atomic<bool> has_refused_stores = false;  ///< Until an fsync or msync reports that.
+  bool was_append_only = false;  ///< The file, at the opening.
+  /// Fails each close and unlock, until an fsync or msync has reported it.
+  mutable std::atomic<bool> has_refused_stores = false;
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };
@@ -186,8 +187,8 @@ class HandleTable {
                        });
   }
   /// If `inode` was append-only at the opening of each handle that allows a writable mapping, sets
-  /// their `has_refused_stores` and returns true.
-  bool mark_refused_stores(InodeId inode) {
+  /// their `has_refused_stores`, records the loss in `file_io`, and returns true.
+  bool mark_refused_stores(InodeId inode, client::FileIo& file_io) {
     const std::lock_guard lock(mutex_);
     auto mappers = std::ranges::subrange(files_.lower_bound({inode, nullptr}),
                                          files_.lower_bound({inode + 1, nullptr})) |
@@ -195,7 +196,12 @@ class HandleTable {
                      return file->access.can_read && file->access.can_write;
                    });
     if (!std::ranges::all_of(mappers, &OpenFile::was_append_only)) return false;
-    for (const OpenFile* file : mappers) file->has_refused_stores = true;
+    const Error cause = make_posix_error(EPERM).error();
+    file_io.add_file_loss(inode, cause);
+    for (const OpenFile* file : mappers) {
+      file->has_refused_stores = true;
+      file_io.add_user_loss(file->user, cause);
+    }
     return true;
   }
   /// Returns a handle of an ended session that may share writable pages with `file`, or null.

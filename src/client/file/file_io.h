@@ -174,7 +174,8 @@ class FileIo {
   /// Saves the dirty bytes of all files. Fails if any file has lost a write since the last call
   /// that counted as a report, and leaves the reports to each file's own flushes pending.
   virtual Status flush_all(std::stop_token stop_token, const FlushOptions& options) = 0;
-  /// See UnreportedLosses::add_user and check_user.
+  /// See UnreportedLosses::add_file, add_user and check_user. None affects other writes.
+  virtual void add_file_loss(InodeId inode, const Error& cause) = 0;
   virtual void add_user_loss(uid_t user, const Error& cause) = 0;
   virtual Status check_user_loss(uid_t user, bool is_report) = 0;
   /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any

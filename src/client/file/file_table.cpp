@@ -264,6 +264,10 @@ class FileTable final : public FileIo {
                                                       [&] { return is_result_ignored(options); });
   }
 
+  void add_file_loss(InodeId inode, const Error& cause) override {
+    context_.unreported_losses.add_file(inode, cause);
+  }
+
   void add_user_loss(uid_t user, const Error& cause) override {
     context_.unreported_losses.add_user(user, cause);
   }

@@ -277,8 +277,11 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
   Status status = file.contents->flush(stop_token, {cause, is_result_ignored});
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
-  if (status && cause == FlushCause::kSync && file.has_refused_stores.exchange(false))
-    return make_posix_error(EPERM);
+  if (status || get_errno(status.error()) == EPERM) {
+    if (cause == FlushCause::kSync ? file.has_refused_stores.exchange(false)
+                                   : cause == FlushCause::kClose && file.has_refused_stores)
+      return make_posix_error(EPERM);
+  }
   return status;
 }
 
@@ -375,9 +378,10 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
 }
 
 /// Linux refuses to map an append-only file for writing, but does not know this file's flags.
-/// Returns true if it discards the stores of such a mapping, which are then no lost write.
+/// Returns true if it discards the stores of such a mapping, whose loss spares the other writes.
 bool refuse_stores(MountState& mount, InodeId inode) {
-  if (!is_append_only(mount, inode) || !mount.handles.mark_refused_stores(inode)) return false;
+  if (!is_append_only(mount, inode) || !mount.handles.mark_refused_stores(inode, *mount.file_io))
+    return false;
   mount.pages.mark_outdated(inode);
   return true;
 }

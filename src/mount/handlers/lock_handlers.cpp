@@ -61,6 +61,7 @@ Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lo
   const InodeId inode = file.identity.inode;
   const bool is_release = locks.is_release(file.identity, lock);
   Status saved = is_release ? prepare_unlock(request, inode) : Status();
+  if (saved && is_release && file.has_refused_stores) saved = make_posix_error(EPERM);
   if (!saved && lock.type() != F_UNLCK) return saved;
   Status status = waits
                       ? locks.wait_for_lock(file.identity, lock, request.caller.uid,
