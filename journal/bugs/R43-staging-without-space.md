@@ -29,10 +29,13 @@ buffered writes, so the change was dropped. A fix needs an exact count of staged
 tier's space. Without a migrator, and with 249 MiB available, a burst of 312 MiB was still accepted. It put 491 instead of
 629 MiB on the staging tier, and its copies took 138 MiB of the space for coding.
 
-**Still open.** Nothing is limited after the 10 s wait. With depots of 1 MB/s, it expired in two of seven bursts, both
-just before migration's reserve, and the other 100 files were then accepted at once. Why coding pauses there is unknown.
+**Why coding paused.** The 10 s wait expired in two of seven bursts, and later in two of six, always just before migration's reserve. The rest of the burst was then accepted at once, and
+80 MiB stayed staged. Placement allows for a fragment of half a reserve unit, 164 KiB on those depots, but the smallest orders appended 260 to 452 KiB. So the map showed space for coding
+while a depot refused every order. Bytes are now staged on their own tier once two cells no longer fit. None of twelve bursts then ran away; each left 0 to 3 whole MiB.
 
-**Test.** `tests/regressions/data/test_staging_space.py`; its burst is an expected failure. For a while that was
+**Still open.** Segments that are already reserved take a few MiB more, which exceeded the test's limit in three of those twelve. Nothing is limited after the 10 s wait, as without a migrator.
+
+**Test.** `StagesOnTheOwnTierOnceADepotWouldRefuseACodedCell`, and `tests/regressions/data/test_staging_space.py`; its burst is an expected failure. For a while that was
 weakened to one shard and a limit of 16 MiB. It again has the default shards and 3 MiB.
 
 **Cost.** Near the limit, short writes wait for coding, for up to 10 s at a time: with four shards, that

@@ -397,6 +397,15 @@ Status check_placeable(const pb::Policy& policy, const ClusterView& cluster,
   return check_own_layout(policy, cluster, {.space_class = space_class});
 }
 
+bool lacks_coding_space(const pb::Policy& policy, const ClusterView& cluster) {
+  // Even the smallest orders append over one cell, which on a small depot exceeds the fragment for
+  // which get_reserved_bytes() allows.
+  const Status status = check_own_layout(
+      policy, cluster,
+      {.space_class = SpaceClass::kMigration, .fragment_length = 2 * uint64_t{policy.cell_size()}});
+  return !status && status.error().code == ErrorCode::kNoSpace;
+}
+
 struct Placer::Tiers {
   std::map<std::string_view, Tier> by_name;
 };
@@ -430,15 +439,12 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
     TRY(check_own_layout(policy, *cluster_, options));
   }
   const Selection empty_selection(policy, options.is_staged);
-  // Bytes that migration has no space to code would stay on the staging tier, without any limit.
-  const auto lacks_coding_space = [&] {
-    const Status status = check_placeable(policy, *cluster_, SpaceClass::kMigration);
-    return !status && status.error().code == ErrorCode::kNoSpace;
-  };
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
-    if (name != policy.tier() && options.space_class == SpaceClass::kUser && lacks_coding_space()) {
+    // Bytes that migration has no space to code would stay on the staging tier, without any limit.
+    if (name != policy.tier() && options.space_class == SpaceClass::kUser &&
+        lacks_coding_space(policy, *cluster_)) {
       continue;
     }
     auto copysets = tier->second.select_copysets(empty_selection, options, count, random);

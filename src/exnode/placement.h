@@ -26,6 +26,9 @@ absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bo
 Status check_placeable(const pb::Policy& policy, const ClusterView& cluster,
                        SpaceClass space_class = SpaceClass::kUser);
 
+/// Returns whether the policy's tier is too full for migration to code staged bytes.
+bool lacks_coding_space(const pb::Policy& policy, const ClusterView& cluster);
+
 /// Returns how many of a segment's `fragment_count` fragments each room of `tier` holds at most if
 /// they are spread in proportion to the rooms' depots. Takes one pass over the depots.
 absl::flat_hash_map<std::string_view, uint32_t> compute_room_shares(const ClusterView& cluster,

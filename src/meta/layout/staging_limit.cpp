@@ -26,7 +26,7 @@ Status StagingLimit::check_backlog(const pb::Policy& policy) {
     return {};
   }
   // Without space for migration, placement stages on the policy's own tier.
-  if (context_.get_time() >= deadline ||
+  if (context_.get_time() >= deadline || lacks_coding_space(policy, *cluster) ||
       !check_placeable(policy, *cluster, SpaceClass::kMigration)) {
     return {};
   }

@@ -137,6 +137,17 @@ TEST_F(PlacementTest, StagesOnTheOwnTierIfTheStagingTierIsTooSmall) {
               testing::AllOf(testing::SizeIs(4), testing::Each(testing::Gt(3))));
 }
 
+TEST_F(PlacementTest, StagesOnTheOwnTierOnceADepotWouldRefuseACodedCell) {
+  add_depots("ssd", 4);
+  add_depots("capacity", 9);
+  for (DepotId id = 5; id <= 13; ++id) {
+    get_depot(id).set_capacity_bytes(32 << 20);
+    get_depot(id).set_free_bytes(get_reserved_bytes(get_depot(id), SpaceClass::kMigration) + 1);
+  }
+  const auto copysets = make_placer().place_segments(capacity_, {.is_staged = true}, 1, random_);
+  EXPECT_THAT(copysets.value().front(), testing::Each(testing::Gt(4)));
+}
+
 TEST_F(PlacementTest, UsesFewCopysetsAlsoForReplacements) {
   add_depots("capacity", 600);
   const Placer placer = make_placer();
