@@ -20,6 +20,17 @@ The release marks still refuse by themselves. A mark that involves damage does t
 
 **Wrong guess.** The entry for NB4 said that no fix exists, because all daemons are stopped during a restore. Only the metadata nodes need to be.
 
+**Random runs.** A script stopped the archiver of a cluster with 7 depots, 2 shards and eight files, ran 2 to 8 random steps, and destroyed the metadata. The steps were removals, overwrites,
+migrations, drains, replaced and stopped disks, restarts and an added shard. In 14 runs one more disk failed with the metadata.
+
+| `status` said | Runs | Refused, and a file was unreadable with `--use-outdated` | Accepted, and all files were read |
+|---|--:|--:|--:|
+| `lagging` | 23 | 0 | 23 |
+| `lagging`, before that last disk | 11 | 2 | 9 |
+| `outdated` | 7 | 6 | 1 |
+
+The script ran once and is not in the repository. It had no snapshots, rollbacks or corruption.
+
 **Cost.** Each node makes one listing of each depot for each of its shards, and the depot one `stat` for each allocation. That was not measured at scale. A backup that had
 an unreadable segment all along now needs `--use-outdated`, and so does one whose depots have partly moved to other addresses.
 
