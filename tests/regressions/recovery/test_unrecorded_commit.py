@@ -10,7 +10,7 @@ import pytest
 from many_mounts import count_events
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster, find_leader,
                            get_pids, has_stored_bytes, restore_data_directories, resume_processes,
-                           suspend_processes, try_start_processes, wait_for_exit,
+                           suspend_mount, suspend_processes, try_start_processes, wait_for_exit,
                            wait_for_witnesses)
 from support import (KIB, LEASE_SECONDS, check_precondition, create_directory, find_read_error,
                      make_content, run_command, wait_until, write_synced_file)
@@ -94,17 +94,26 @@ def count_spare_journal_blocks(cluster):
     return (len(content) - len(content.rstrip(b"\0"))) // BLOCK_SIZE
 
 
-def upload_and_pause_mount(pids, path, mount_name):
+def upload_and_pause_mount(cluster, pids, path, mount_name):
     """Returns a writer whose bytes are on the depots, and whose paused mount has sent no commit."""
+    def is_uploaded():
+        return all(has_stored_bytes(cluster, name, bytes(path)) for name in DEPOT_NAMES)
+
+    def run_mount_then_depots():
+        resume_processes(pids[mount_name])
+        time.sleep(0.06)
+        suspend_mount(pids[mount_name])
+        resume_processes(*depot_pids)
+        time.sleep(0.02)
+        suspend_processes(*depot_pids)
+        return is_uploaded()
+
     depot_pids = [pids[name] for name in DEPOT_NAMES]
     suspend_processes(*depot_pids)
-    writer = multiprocessing.Process(target=write_synced_file, args=(path, b"saved"))
+    writer = multiprocessing.Process(target=write_synced_file, args=(path, bytes(path)))
     writer.start()
-    time.sleep(0.06)
-    os.kill(pids[mount_name], signal.SIGSTOP)
-    time.sleep(0.01)
+    check_precondition(wait_until(run_mount_then_depots, 30, 0), f"{path} was not uploaded")
     resume_processes(*depot_pids)
-    time.sleep(0.02)
     return writer
 
 
@@ -123,7 +132,7 @@ def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
         write_synced_file(paths[0].with_name("padding"), b"x")
     paths[-1].with_name("padding").unlink()  # It would keep the file's segment in use.
     pids = get_pids(cluster)
-    writers = [upload_and_pause_mount(pids, path, f"mount{index}")
+    writers = [upload_and_pause_mount(cluster, pids, path, f"mount{index}")
                for index, path in enumerate(paths)]
     if are_disks_full:
         fill_disks(cluster)
@@ -140,7 +149,7 @@ def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
     for name in DEPOT_NAMES:
         (cluster.get_disk(name) / "filler").unlink(missing_ok=True)
     is_detected = run_old_copy(cluster, *DEPOT_NAMES)
-    error = find_read_error(paths[-1], b"saved")
+    error = find_read_error(paths[-1], bytes(paths[-1]))
     assert error is None, f"the synced file gave {error}; {is_detected=}"
 
 
