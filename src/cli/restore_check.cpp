@@ -87,7 +87,8 @@ Status RestoreCheck::check_shard(ShardId shard, const meta::Reader& store,
   if (const std::lock_guard lock(mutex_);
       may_use_outdated_ || !checked_shards_.insert(shard).second)
     return {};
-  const archiver::FragmentReport report = archiver::check_fragments(store, shard, map, lister_);
+  const archiver::FragmentReport report = archiver::check_fragments(
+      store, shard, map, std::bind_front(&RestoreCheck::list_allocations, this));
   if (report.unreadable_segment_count == 0) return {};
   if (report.has_answer) {
     return make_refusal(
@@ -106,6 +107,18 @@ Status RestoreCheck::check_shard(ShardId shard, const meta::Reader& store,
     fmt::print(stderr, "No depot answers, so the backup's fragments are not checked.\n");
   });
   return {};
+}
+
+Result<archiver::IntactLengths> RestoreCheck::list_allocations(const pb::DepotInfo& depot,
+                                                               ShardId shard) {
+  std::unique_lock lock(mutex_);
+  if (const auto error = depot_errors_.find(depot.id()); error != depot_errors_.end())
+    return std::unexpected(error->second);
+  lock.unlock();
+  auto lengths = lister_(depot, shard);
+  lock.lock();
+  if (!lengths) depot_errors_.emplace(depot.id(), lengths.error());
+  return lengths;
 }
 
 std::unexpected<Error> RestoreCheck::make_refusal(std::string_view cause,

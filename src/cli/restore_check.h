@@ -26,6 +26,8 @@ class RestoreCheck {
   Status check_shard(ShardId shard, const meta::Reader& store, const pb::ClusterMap& map);
 
  private:
+  /// Does not ask a depot again after a failure, which may have taken a timeout.
+  Result<archiver::IntactLengths> list_allocations(const pb::DepotInfo& depot, ShardId shard);
   std::unexpected<Error> make_refusal(std::string_view cause, std::string_view remedy = "") const;
 
   const pb::RestorePoint& point_;
@@ -34,6 +36,7 @@ class RestoreCheck {
   std::map<ShardId, std::string> refutable_causes_;  ///< These decide if no depot answers.
   std::mutex mutex_;
   std::set<ShardId> checked_shards_;
+  std::map<DepotId, Error> depot_errors_;
   std::once_flag warning_flag_;
 };
 

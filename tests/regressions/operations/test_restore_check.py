@@ -2,10 +2,10 @@
 
 import pytest
 
-from backups import (ARCHIVER, destroy_metadata, erase_data_directory, get_status, list_names,
-                     wait_for_restore_point)
+from backups import (ARCHIVER, accept_rollback, destroy_metadata, erase_data_directory, get_status,
+                     list_names, wait_for_restore_point)
 from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
-                     wait_until)
+                     wait_until, write_synced_file)
 
 CONTENT = make_content("file", 100 * KIB)
 
@@ -76,6 +76,22 @@ def test_depots_that_return_disprove_the_mark(cluster, lost_count):
     result = restore_node(cluster)
     assert result.returncode == 0, result.stderr
     cluster.start_all()
+    assert find_read_error(path, CONTENT) is None
+
+
+def test_depots_keep_running_through_a_restore(cluster):
+    """The depots have seen a later cluster map and later commits than the backup has."""
+    path = archive_file(cluster, depot_count=3)
+    cluster.run_exnode("policy", "create", "later", "--copies", 2, "--tier", "ssd")
+    path.write_bytes(b"later")
+    cluster.kill_by_name("meta0", "mount0")
+    erase_data_directory(cluster, "meta0")
+    result = restore_node(cluster)
+    assert (result.returncode, result.stderr) == (0, "")
+    cluster.start_all()
+    assert find_read_error(path, CONTENT) is None
+    accept_rollback(cluster)
+    write_synced_file(path.with_name("new"), CONTENT)
     assert find_read_error(path, CONTENT) is None
 
 
