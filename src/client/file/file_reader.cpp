@@ -114,8 +114,10 @@ Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_toke
 }
 
 Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
-                                          const std::stop_token& stop_token, bool avoids_copies) {
-  if (auto slice = avoids_copies ? std::nullopt : context_.layouts.find_slice(inode, range);
+                                          const std::stop_token& stop_token, bool avoids_copies,
+                                          bool needs_known_end) {
+  if (auto slice =
+          avoids_copies ? std::nullopt : context_.layouts.find_slice(inode, range, needs_known_end);
       slice && trim_to_sectors(*slice, range))
     return std::move(*slice);
   pb::GetLayoutRequest request = make_layout_request(inode.id(), range, kMinLayoutFetchLength);
@@ -236,8 +238,9 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
   std::map<SegmentId, std::shared_ptr<const pb::Segment>> segments;
   for (FileRange gap : bytes.find_gaps(range)) {
     while (gap.begin < gap.end) {
-      const LayoutSlice slice =
-          TRY(get_slice(inode, gap, attempt.options.stop_token, attempt.avoids_copies));
+      // The remainder of a partly cached gap could be of a later data version, and tear a write.
+      const LayoutSlice slice = TRY(get_slice(inode, gap, attempt.options.stop_token,
+                                              attempt.avoids_copies, /*needs_known_end=*/true));
       if (is_clipped && slice.range.end == range.end && slice.file_size > inode.size() &&
           TRY(get_current_inode(attempt.options.stop_token)).data_version() >
               inode.data_version()) {

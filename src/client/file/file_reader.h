@@ -40,9 +40,11 @@ class FileReader {
   };
 
   Result<pb::Inode> get_current_inode(const std::stop_token& stop_token);
-  /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
+  /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`. See
+  /// LayoutCache::find_slice for `needs_known_end`.
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
-                                const std::stop_token& stop_token, bool avoids_copies = false);
+                                const std::stop_token& stop_token, bool avoids_copies = false,
+                                bool needs_known_end = false);
   /// Starts to fetch the layout of `range` into the cache, unless an earlier call still does.
   void prefetch_layout(FileRange range);
   Result<BufferList> try_read(FileRange range, Attempt& attempt, const ReadOptions& read_options);

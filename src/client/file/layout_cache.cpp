@@ -51,13 +51,15 @@ void LayoutCache::update_cost(Entry& entry) {
   }
 }
 
-std::optional<LayoutSlice> LayoutCache::find_slice(const pb::Inode& inode, FileRange range) {
+std::optional<LayoutSlice> LayoutCache::find_slice(const pb::Inode& inode, FileRange range,
+                                                   bool needs_known_end) {
   const std::lock_guard lock(mutex_);
   Entry* entry = find_entry(inode.id());
   if (entry == nullptr || entry->inode.data_version() < inode.data_version()) return std::nullopt;
   entry->was_read = true;
   const Extent* known_range = entry->known_ranges.find_next(range.begin);
   if (known_range == nullptr || known_range->offset > range.begin) return std::nullopt;
+  if (needs_known_end && known_range->get_end() < range.end) return std::nullopt;
 
   LayoutSlice slice{entry->inode.size(),
                     {range.begin, std::min(range.end, known_range->get_end())}};

@@ -54,8 +54,9 @@ class LayoutCache {
       : capacity_bytes_(capacity_bytes), can_have_copies_(std::move(can_have_copies)) {}
 
   /// Returns the longest known prefix of `range`, up to a bounded number of extents, if the entry
-  /// is at least as new as `inode`.
-  std::optional<LayoutSlice> find_slice(const pb::Inode& inode, FileRange range);
+  /// is at least as new as `inode`. With `needs_known_end`, only if all of `range` is known.
+  std::optional<LayoutSlice> find_slice(const pb::Inode& inode, FileRange range,
+                                        bool needs_known_end = false);
   /// Returns the end of the range from `offset` for which find_slice has an answer.
   uint64_t find_known_end(const pb::Inode& inode, uint64_t offset);
   /// Returns the known parts of `range`, if the file has been read.
