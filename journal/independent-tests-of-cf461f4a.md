@@ -1,0 +1,34 @@
+# Independent tests of cf461f4a
+
+Three independent, model-run tests had an hour each, on a heavily loaded machine. They found 23 bugs, 11 of them regressions from fixes and speed work since cba6541.
+[bugs/](bugs/) has each.
+
+| Part | Finds | Runs without a loss of saved data |
+|---|---|---|
+| The core, against each promise | QC1 to QC6 | Three history checks with 417,000 calls and 150 faults; four runs of 5 to 12 mounts with 236 faults; five with changes of membership, old and empty disks |
+| The speed changes | QS1 to QS6 | Nine runs of 3 to 5 minutes with jobs, rules, snapshots, faults and daemons of cba6541; 58 rounds of lapsed leases; the hourly merge, in a build with an interval of 4 s |
+| The operator's tools | QO1 to QO11 | Rolling upgrades under load, restores during changes of membership, 38 power losses of the archiver, revocation, key rotation and drains |
+
+Of 52 promises that nobody had checked, 14 held in one direct check, and 5 in the project's own tests. The other 33 are mostly about speed, memory and packaging.
+
+## Results without a verdict
+
+| Result | What is known |
+|---|---|
+| Once, with a room down, a write that `syncfs` had followed was lost | The checker takes `EDQUOT` from `syncfs` for success, and does not log it. If the call returned 0, another `syncfs` of the same user may have taken the one report (J40). Not reproduced |
+| Eleven waiters got a lock out of order | The cores were overloaded |
+| A tier stayed full for 180 s after `rm` | The workload's snapshots probably held the bytes |
+| One `prefetch --wait` left no copy | A watermark was evicting |
+| Twice, a full `incremental-rsync` beside renames never ended | Not traced. Beside changes, `rsync` also often exits with 23 |
+| One lossless restore lowered a project's count by one inode | Probably QO1 or RT11 |
+
+## Leads
+
+- After a rollback of shard 0 alone, a scheduled snapshot may delete other shards' later snapshots before the rollback is accepted (by reading).
+- A process that empties a directory and renames another over it got only the empty one back from `trash restore`.
+- Calls below directories that another mount keeps exchanging ran at half the rate of cba6541, in one run each.
+- `FIONREAD` gives the old size on a paused mount.
+- `listxattr` hides `trusted.*` from a caller with `CAP_SYS_ADMIN` that is not root. `chown` with `CAP_CHOWN` alone keeps a setgid bit that ext4 clears.
+- Jobs to `mirror` took 15 to 33 s beside 245 paused jobs, against 2 to 7 s to `capacity`.
+- `migrate` with 5,000 paths of 1,000 files reported 1,904 files.
+- Not tried: the long holds of heartbeats, which need many mounts; the link pacer on shaped links; a real maintenance window.
