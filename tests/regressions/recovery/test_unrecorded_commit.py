@@ -18,6 +18,8 @@ from support import (KIB, LEASE_SECONDS, check_precondition, create_directory, f
 CONTENT = make_content("saved", 64 * KIB)
 BLOCK_SIZE = 4096
 MOUNT_COUNT = 4
+# A shard closes the reservations of a mount that is paused for a third of the lease period.
+LONG_LEASE_SECONDS = 15
 
 
 def fill_disks(cluster):
@@ -27,8 +29,8 @@ def fill_disks(cluster):
             os.posix_fallocate(file.fileno(), 0, usage.f_bavail * usage.f_frsize)
 
 
-def create_cluster_on_small_disks(cluster, *options, mount_count=1):
-    create_small_cluster(cluster, *options, mount_count=mount_count, lease_seconds=LEASE_SECONDS)
+def create_cluster_on_small_disks(cluster, *options, mount_count=1, lease_seconds=LEASE_SECONDS):
+    create_small_cluster(cluster, *options, mount_count=mount_count, lease_seconds=lease_seconds)
     for name in DEPOT_NAMES:
         cluster.replace_disk(name, "-t", "tmpfs", "-o", "size=40M", "tmpfs")
     time.sleep(2)
@@ -71,13 +73,13 @@ def save_file_after_copy(cluster, run_before_commit):
     cluster.stop()
 
 
-def run_old_copy(cluster, *depot_names):
+def run_old_copy(cluster, *depot_names, lease_seconds=LEASE_SECONDS):
     """Runs the old copy for two lease periods, and then returns to the newer metadata."""
     directory = cluster.get_data_directory("meta0")
     run_command("cp", "-a", directory, directory.with_suffix(".newer"))
     restore_data_directories(cluster, "meta0")
     try_start_processes(cluster, "meta0", *depot_names)
-    time.sleep(2 * LEASE_SECONDS)
+    time.sleep(2 * lease_seconds)
     is_detected = "was rolled back" in cluster.read_logs("meta0")
     cluster.stop()
     run_command("rm", "-r", directory)
@@ -121,7 +123,8 @@ def upload_and_pause_mount(cluster, pids, path, mount_name):
                                             pytest.param(False, id="control")])
 def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
     """J4: with all depots running, an old copy is detected, and the newer metadata stays valid."""
-    create_cluster_on_small_disks(cluster, "--meta-nodes=1", mount_count=MOUNT_COUNT)
+    create_cluster_on_small_disks(cluster, "--meta-nodes=1", mount_count=MOUNT_COUNT,
+                                  lease_seconds=LONG_LEASE_SECONDS)
     paths = [create_directory(mount / str(index)) / "file"
              for index, mount in enumerate(cluster.mounts)]
     # Each upload and each commit takes one block. Below 32 spare blocks, a depot that cannot extend
@@ -148,7 +151,7 @@ def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
     cluster.stop()
     for name in DEPOT_NAMES:
         (cluster.get_disk(name) / "filler").unlink(missing_ok=True)
-    is_detected = run_old_copy(cluster, *DEPOT_NAMES)
+    is_detected = run_old_copy(cluster, *DEPOT_NAMES, lease_seconds=LONG_LEASE_SECONDS)
     error = find_read_error(paths[-1], bytes(paths[-1]))
     assert error is None, f"the synced file gave {error}; {is_detected=}"
 
