@@ -49,8 +49,12 @@ class CachedFileEraser {
     uint64_t end = kEndOfOffsets;
     if (context_.format_version >= kTrimFormatVersion) {
       const auto spend_budget = [&](const Extent& extent) {
-        if (extent_budget_ == 0) end = extent.offset;
-        return extent_budget_ > 0 && extent_budget_-- > 0;
+        if (extent_budget_ == 0) {
+          end = extent.offset;
+          return false;
+        }
+        --extent_budget_;
+        return true;
       };
       scan_extents(context_.store, inode, 0, kEndOfOffsets, spend_budget, LayoutTable::kCopyPages);
     }
