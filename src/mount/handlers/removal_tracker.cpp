@@ -19,7 +19,7 @@ Record& RemovalTracker::RecentRecords<Record>::add_record(InodeId directory, Rec
     earlier_ = std::exchange(recent_, {});
   std::vector<Record>& records = recent_[directory];
   if (records.size() == kMaxRecordsPerDirectory) records.erase(records.begin());
-  return records.emplace_back(record);
+  return records.emplace_back(std::move(record));
 }
 
 template <typename Record>
@@ -51,9 +51,17 @@ void RemovalTracker::record_creation(InodeId directory, pid_t thread, InodeId fi
   const std::lock_guard lock(mutex_);
   if (auto* records = creations_.find_records(directory)) {
     const auto record = std::ranges::find(*records, thread, &Creations::thread);
-    if (record != records->end()) return void(record->last_file = file);
+    if (record != records->end()) {
+      std::vector<InodeId>& files = record->recent_files;
+      if (files.size() == kMaxListedFileCount) {
+        record->last_file = files.front();
+        if (record->first_file == 0) record->first_file = files.front();
+        files.erase(files.begin());
+      }
+      return files.push_back(file);
+    }
   }
-  creations_.add_record(directory, {thread, file, file});
+  creations_.add_record(directory, {thread, {file}});
 }
 
 bool RemovalTracker::is_temporary_file(InodeId directory, InodeId file,
@@ -61,9 +69,9 @@ bool RemovalTracker::is_temporary_file(InodeId directory, InodeId file,
   const std::lock_guard lock(mutex_);
   auto* records = creations_.find_records(directory);
   if (records == nullptr) return false;
-  // The IDs of a directory's new files ascend.
   const auto record = std::ranges::find_if(*records, [&](const Creations& creations) {
-    return creations.first_file <= file && file <= creations.last_file &&
+    return (std::ranges::count(creations.recent_files, file) != 0 ||
+            (creations.first_file <= file && file <= creations.last_file)) &&
            is_own_thread(creations.thread);
   });
   if (record == records->end()) return false;

@@ -24,14 +24,15 @@ class RemovalTracker {
   /// A pass or listing is forgotten after those of this many other directories that still exist.
   static constexpr size_t kMaxDirectoryCount = 32768;
   static constexpr size_t kMaxRecordsPerDirectory = 64;
+  static constexpr size_t kMaxListedFileCount = 16;
 
   /// Returns the ID for the temporary files of the process that has `removal_id`.
   static uint64_t make_temporary_id(uint64_t removal_id);
 
   void record_addition(InodeId directory);
   void record_creation(InodeId directory, pid_t thread, InodeId file);
-  /// Returns whether a process has created `file`, and has not listed `directory` since. That also
-  /// holds for a file that another process has created between two of its own.
+  /// Returns whether a process has created `file`, and has not listed `directory` since. After
+  /// kMaxListedFileCount creations, that also holds for another process's file between its own.
   bool is_temporary_file(InodeId directory, InodeId file,
                          absl::FunctionRef<bool(pid_t)> is_own_thread);
   /// `get_removal_id` identifies the listing process, and runs only if a pass may end.
@@ -54,8 +55,10 @@ class RemovalTracker {
 
   struct Creations {
     pid_t thread;
-    InodeId first_file;
-    InodeId last_file;
+    std::vector<InodeId> recent_files;
+    /// The range of the earlier ones, whose IDs ascend, or zeros.
+    InodeId first_file = 0;
+    InodeId last_file = 0;
   };
 
   /// Holds the records of the directories that were used last.
