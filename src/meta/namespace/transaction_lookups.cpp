@@ -1,6 +1,7 @@
 #include "meta/namespace/transaction_lookups.h"
 
 #include "exnode/inode_flags.h"
+#include "meta/namespace/project_boundary.h"
 #include "meta/namespace/transaction_stages.h"
 #include "meta/namespace/trash_table.h"
 #include "protocol/operations/namespace.h"
@@ -71,13 +72,78 @@ void continue_lookups(LeaderContext& context, Record& record, Lookups lookups,
                      });
 }
 
+bool spans_projects(const Record& record) {
+  return record.kind() == Record::KIND_RENAME &&
+         record.source().project() != record.target().project();
+}
+
+/// Refuses a rename whose directories had different projects: with EXDEV if they still have those
+/// between two states of shard 0 without a scan of either, and else so that the client repeats it.
+class BoundaryCheck : public std::enable_shared_from_this<BoundaryCheck> {
+ public:
+  BoundaryCheck(LeaderContext& context, Record& record, std::function<void()> done)
+      : context_(context), record_(record), done_(std::move(done)) {}
+
+  void read_state() {
+    context_.call_shard(op::kGetProjectState, kRootShard, {},
+                        [self = shared_from_this()](const Result<pb::ProjectState>& state) {
+                          self->handle_state(state);
+                        });
+  }
+
+ private:
+  void handle_state(const Result<pb::ProjectState>& state) {
+    const ProjectId source = record_.source().project();
+    const ProjectId target = record_.target().project();
+    if (!state || (is_being_assigned(*state, source) && is_being_assigned(*state, target)))
+      return request_repetition();
+    const uint64_t number = state->assignment().number();
+    if (!assignment_number_) {
+      assignment_number_ = number;
+      return read_directory(record_.source());
+    }
+    if (number != *assignment_number_) return request_repetition();
+    refuse(check_same_project(source, target).error());
+  }
+
+  void read_directory(const pb::TransactionEntry& entry) {
+    pb::GetInodesRequest request;
+    request.add_inodes(entry.directory());
+    context_.call_shard(
+        op::kGetInodes, get_shard(entry.directory()), request,
+        [self = shared_from_this(), &entry](const Result<pb::GetInodesReply>& reply) {
+          if (!reply || reply->inodes().empty() || reply->inodes(0).project() != entry.project())
+            return self->request_repetition();
+          if (&entry == &self->record_.target()) return self->read_state();
+          self->read_directory(self->record_.target());
+        });
+  }
+
+  void request_repetition() {
+    refuse({ErrorCode::kConflict, "a project's scan may be in progress"});
+  }
+
+  void refuse(const Error& error) {
+    *record_.mutable_lookup_error() = rpc::encode_error(error);
+    record_.clear_needs_lookups();
+    done_();
+  }
+
+  LeaderContext& context_;
+  Record& record_;
+  std::function<void()> done_;
+  std::optional<uint64_t> assignment_number_;
+};
+
 }  // namespace
 
 bool has_lookups(const Reader& store, const Record& transaction) {
-  return !list_lookups(store, transaction).is_empty();
+  return spans_projects(transaction) || !list_lookups(store, transaction).is_empty();
 }
 
 void run_lookups(LeaderContext& context, Record& transaction, std::function<void()> done) {
+  if (spans_projects(transaction))
+    return std::make_shared<BoundaryCheck>(context, transaction, std::move(done))->read_state();
   continue_lookups(context, transaction, list_lookups(*context.get_snapshot(), transaction),
                    std::move(done));
 }

@@ -29,6 +29,8 @@ namespace {
 
 using Record = pb::NamespaceTransaction;
 
+constexpr uint32_t kProjectLookupFormatVersion = 5;
+
 bool is_rename(const Record& record) { return record.kind() == Record::KIND_RENAME; }
 
 bool moves_directory(const Record& record) {
@@ -238,7 +240,11 @@ class StageRunner {
     pb::TransactionEntry& target = *record_.mutable_target();
     const pb::TransactionEntry& source = record_.source();
     TRY(resolve_entry(target));
-    if (is_rename(record_)) TRY(check_same_project(source.project(), target.project()));
+    // A mount that needs lookups would not repeat a rename that only a project's scan has refused.
+    if (is_rename(record_) &&
+        (!record_.needs_lookups() || context_.format_version < kProjectLookupFormatVersion)) {
+      TRY(check_same_project(source.project(), target.project()));
+    }
     if (is_exchange(record_)) return target.inode() == 0 ? make_posix_error(ENOENT) : check_flags();
     if (target.inode() != 0 && (!is_rename(record_) || record_.rename_flags() & RENAME_NOREPLACE)) {
       return make_posix_error(EEXIST);
@@ -285,6 +291,8 @@ class StageRunner {
       if (directory.has_policy_job_id()) inode.set_policy_job_id(directory.policy_job_id());
     }
     forward_trash_use(context_, record_);
+    if (context_.format_version >= kProjectLookupFormatVersion && !is_local(inode.id()))
+      record_.set_has_project_quota(has_project_quota(inode.project()));
     if (directory.mode() & S_ISGID) {
       inode.set_gid(directory.gid());
       if (S_ISDIR(inode.mode())) inode.set_mode(inode.mode() | S_ISGID);
@@ -318,8 +326,18 @@ class StageRunner {
     return result;
   }
 
+  bool has_project_quota(ProjectId project) const {
+    return project != 0 &&
+           load_usage(context_.store, make_project_subject(project)).shard_limit().version() != 0;
+  }
+
   Status create_inode() {
     pb::Inode& inode = *record_.mutable_inode();
+    // As on a shard that was just added. The mount then uses the parent's shard.
+    if (record_.has_project_quota() && !has_project_quota(inode.project())) {
+      return make_error(ErrorCode::kOutdatedPermissions, "shard {} lacks the quota of project {}",
+                        context_.shard, inode.project());
+    }
     TRY(abort_if_busy(check_quota(context_, inode, 0, 1)));
     adopt_trash_use(context_, record_);
     inode.set_id(make_inode_id(context_));

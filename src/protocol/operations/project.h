@@ -36,7 +36,7 @@ inline constexpr Operation<pb::ChangeProjectRequest, pb::ProjectAssignment> kDel
 inline constexpr Operation<pb::Empty, pb::ListProjectsReply> kListProjects{
     {1472, "list_projects", Kind::kQuery, kMeta | kAdmin | kUser}, kCacheNeutral};
 inline constexpr Operation<pb::Empty, pb::ProjectState> kGetProjectState{
-    {1473, "get_project_state", Kind::kQuery, kMount | kAdmin | kUser}, kCacheNeutral};
+    {1473, "get_project_state", Kind::kQuery, kMeta | kMount | kAdmin | kUser}, kCacheNeutral};
 inline constexpr Operation<pb::ProjectAssignment, pb::Empty> kFinishAssignment{
     {1474, "finish_assignment", Kind::kIdempotentCommand, kInternal, kProjectFormatVersion},
     kCacheNeutral};

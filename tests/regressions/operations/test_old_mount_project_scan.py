@@ -8,13 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import get_released_program
-from support import capture_error, known_bug, make_depot_option, run_command
+from support import capture_error, make_depot_option, run_command
 
 DEPTH, SCAN_COUNT = 12, 5
 
 
 @pytest.mark.upgrade
-@known_bug("RC4", is_race=True)
 @pytest.mark.parametrize("is_old_mount", [pytest.param(True, id="old_mount"),
                                           pytest.param(False, id="control_current_mount")])
 def test_rename_inside_tree_succeeds_during_scan(cluster, is_old_mount):

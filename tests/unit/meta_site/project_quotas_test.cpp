@@ -126,6 +126,20 @@ TEST_F(ProjectQuotasTest, GrantOfAnUnavailableShardStaysReserved) {
   EXPECT_EQ(count_inodes(), 200);
 }
 
+TEST_F(ProjectQuotasTest, ShardWithoutTheLimitTakesNoDirectory) {
+  shards.call_filter = [](const op::Descriptor& operation, ShardId, ShardId target) {
+    return operation.id == op::kSetShardQuotaLimits.id && target == 3
+               ? TestShards::Delivery::kDropRequest
+               : TestShards::Delivery::kDeliver;
+  };
+  set_inode_limit(kDirectoryCount);
+  const auto request = make_create_request(directories[1], "child", S_IFDIR, 3);
+  EXPECT_EQ(get_outcome(create(request)), kAbandonedOutcome);
+  shards.call_filter = nullptr;
+  shards.advance_time(1s);
+  EXPECT_EQ(get_outcome(create(request)), EDQUOT);
+}
+
 TEST_F(ProjectQuotasTest, LateGrantHasNoEffect) {
   set_inode_limit(100);
   ASSERT_EQ(create_on_shard(2), 0);

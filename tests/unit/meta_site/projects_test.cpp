@@ -101,6 +101,13 @@ TEST_F(ProjectsTest, ResolverLetsARenameOvertakeTheScan) {
   EXPECT_EQ(get_outcome(call(op::kCreateProject, kRootInode, make_request("other", deep, 0))),
             -static_cast<int>(ErrorCode::kConflict));
 
+  // This request has no TrashOptions, like that of a mount without the resolver.
+  shards.call_filter = [](const op::Descriptor& operation, ShardId, ShardId) {
+    return operation.id == op::kAssignInodes.id ? TestShards::Delivery::kDropRequest
+                                                : TestShards::Delivery::kDeliver;
+  };
+  EXPECT_EQ(rename(root, "file", deep, "file"), kBusyOutcome);
+
   EXPECT_FALSE(client::resolve_common_project(client, root, kRootInode, {}).value());
   EXPECT_TRUE(client::resolve_common_project(client, root, deep, {}).value());
   shards.call_filter = nullptr;
