@@ -4,8 +4,8 @@ import pytest
 
 from backups import (ARCHIVER, accept_rollback, destroy_metadata, erase_data_directory, get_status,
                      list_names, wait_for_restore_point)
-from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
-                     wait_until, write_synced_file)
+from support import (KIB, check_precondition, find_read_error, known_bug, make_content,
+                     make_depot_option, wait_until, write_synced_file)
 
 CONTENT = make_content("file", 100 * KIB)
 
@@ -35,7 +35,10 @@ def start_depots(cluster, *names):
         cluster.start_process(name)
 
 
-def test_node_without_marker_refuses_a_backup_whose_bytes_were_freed(cluster):
+@pytest.mark.parametrize("has_depots", [
+    pytest.param(True, id="running_depots"),
+    pytest.param(False, id="stopped_depots", marks=known_bug("NB11"))])
+def test_node_without_marker_refuses_a_backup_whose_bytes_were_freed(cluster, has_depots):
     """NB11. The node lacks the marker, as if it had been down or had lost its credentials_dir."""
     path = archive_file(cluster, depot_count=3)
     cluster.run_exnode("archiver", "detach")
@@ -45,7 +48,8 @@ def test_node_without_marker_refuses_a_backup_whose_bytes_were_freed(cluster):
     destroy_metadata(cluster)
     for marker_path in list_markers(cluster, "outdated_backup"):
         marker_path.unlink()
-    start_depots(cluster)
+    if has_depots:
+        start_depots(cluster)
     result = restore_node(cluster)
     assert result.returncode == 1 and "1 of its segments" in result.stderr, result.stderr
     assert not list(cluster.get_data_directory("meta0").iterdir())

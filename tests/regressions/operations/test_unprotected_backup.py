@@ -4,13 +4,15 @@ import pytest
 
 from backups import (ARCHIVER, destroy_metadata, erase_data_directory, get_status, list_problems,
                      wait_for_restore_point)
-from support import (KIB, check_precondition, find_read_error, make_content, make_depot_option,
-                     wait_until)
+from support import (KIB, check_precondition, find_read_error, known_bug, make_content,
+                     make_depot_option, wait_until)
 
 
-@pytest.mark.parametrize("is_archiver_stopped", [pytest.param(True, id="stopped_archiver"),
-                                                 pytest.param(False, id="control_running")])
-def test_restore_after_two_repairs_gives_no_unreadable_file(cluster, is_archiver_stopped):
+@pytest.mark.parametrize("is_archiver_stopped, options", [
+    pytest.param(True, [], id="stopped_archiver"),
+    pytest.param(True, ["--use-outdated"], id="forced", marks=known_bug("NB10", is_race=True)),
+    pytest.param(False, [], id="control_running")])
+def test_restore_after_two_repairs_gives_no_unreadable_file(cluster, is_archiver_stopped, options):
     def is_repaired():
         fragments = cluster.query_json("show", path)["segments"][0]["fragments"]
         return (name not in [fragment["depot"] for fragment in fragments]
@@ -34,7 +36,7 @@ def test_restore_after_two_repairs_gives_no_unreadable_file(cluster, is_archiver
     destroy_metadata(cluster)
     erase_data_directory(cluster, names[2])
 
-    result = cluster.run_exnode("cluster", "restore", cluster.directory, check=False)
+    result = cluster.run_exnode("cluster", "restore", cluster.directory, *options, check=False)
     if result.returncode != 0:
         assert is_archiver_stopped and "outdated" in result.stderr, result.stderr
         return
