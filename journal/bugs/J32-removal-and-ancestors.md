@@ -15,3 +15,5 @@ and the mount, once its lease has ended, have the same state in the first and la
 
 Neither was built. A stored period in each directory was [rejected before](../trash.md). A path from the root needs the same shards, so only calls relative to a working directory or descriptor are affected.
 The search ends at the first directory with a period of its own.
+
+Its test is `tests/regressions/retention/test_removal_during_outage.py`, an expected failure.

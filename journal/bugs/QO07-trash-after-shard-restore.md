@@ -9,3 +9,6 @@
 **Fix:** If any shard has started the trash, the namespace repair starts it on the others, while removals are still frozen. It needs format version 5, as earlier nodes accept the command only from mounts.
 
 **Test:** `tests/regressions/retention/test_trash_after_shard_restore.py`.
+
+One of 94 runs of its first case timed out in the setup: `meta resume-reclamation` printed that the restarted replicas of the restored shard waited for their nodes, and did not end within 120 s. The machine's load average
+was about 400, and the logs were not kept. The cause is unknown.
