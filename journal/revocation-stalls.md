@@ -46,7 +46,9 @@ A stop within the flight time of the leader's last message still costs an electi
 
 Another of those 36 restarts coincided with renames of 0.59 s, which were not traced.
 
-## Not fixed: a page fault beside appends from two mounts
+## A page fault beside appends from two mounts
+
+A later change [fixed this](bugs/J20-fault-beside-appends.md).
 
 A READ of the last page waits for the mount's own append to commit. That reply waits for the revocation
 by another mount's append, which sets the kernel's size by a walk. The kernel then wants the lock of

@@ -35,4 +35,17 @@ the truncation's *intent*, while the file is still whole, and keeps it until the
 It was not kept. With cached reads, the case of this bug, writers were 7 times and readers 27 times slower, for a reason that was not traced. It also works only for root, and was not tried beside dirty pages or an outage.
 It is the first attempt that removed the zeros from `sendfile`, so those stalls are worth tracing.
 
+**Trace of the second version.** On the newer code, 25 s on 2 shared cores gave these counts.
+
+| | Reads | Distinct replies with zeros | Writers' calls | Stalls over 0.8 s |
+|---|--:|--:|--:|--:|
+| Without, two runs | 137,001; 125,039 | 11; 21 | 3,882; 3,865 | 0 |
+| With the patch | 6,500 | 0 | 510 | 24 |
+
+The kernel stacks of three stalls were sampled. In one, the local append held the inode's lock, the prototype's REMOVEXATTR waited for that lock, and a walk waited in `truncate_pagecache` for a page that a fill had locked. In another,
+the append itself waited for such a page. By reading, the fill waits for the other mount's intent to end, and that intent for the REMOVEXATTR. Only timeouts end this cycle.
+Letting the fill pass the intent would bring back the pages that outlast a truncation (R18), and waiting for the append is the point of the patch. At the old rate, 6,500 reads would show zeros about once, so this run does not show that the patch works.
+
+Even without stalls it could not end all zeros. `filemap_read` copies a page without its lock while `truncate_pagecache` zeroes its tail, as the row of ext4 shows.
+
 **Test.** `test_append_beside_remote_truncation_shows_no_zeros` in `tests/regressions/mappings/test_cached_reads.py`, an expected failure.

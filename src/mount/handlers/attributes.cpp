@@ -241,7 +241,9 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   if (S_ISREG(record.mode()) && !request.is_internal()) {
     Status status = mount.synchronizer.wait_for_valid_size(inode, request.get_stop_token());
     if (!status && get_errno(status.error()) != ESTALE) return status;  // Else it was deleted.
-  } else if (request.caller.uid != 0 && !request.is_internal()) {
+  } else if (request.caller.uid != 0 && !request.is_internal() &&
+             !mount.kernel_inodes.is_current(inode, KernelAttributes(attributes),
+                                             KernelInodes::SizeCheck::kNone)) {
     // If the kernel ignores this reply, fuse_permission checks the mode and owners that it holds.
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token(),
                                               /*waits_for_forced_reply=*/false);
