@@ -24,6 +24,8 @@ rollback. Their version is a log index, which says nothing across two histories,
 From format version 5, each `set_rules` therefore appends an ID to a list of revisions. Each node saves the rules, their text and that list as `rules.NODE_ID`, and offers them after its start and each change.
 Shard 0 adopts them only if its own latest revision is an earlier one of that list.
 
+The first version refused a lost `rules clear`, whose empty rule set is not a valid one.
+
 **Cost:** In a cluster with rules, each node logs one command at its start and after each change of them.
 
 **Limit:** Rules that were applied before version 5, or over 1,023 revisions after the restored state, do not return.

@@ -10,4 +10,4 @@
 repeat, and the rollback is reported as critical. Settings whose every copy is gone cannot be restored. R23
 closed one gap here: settings made at format version 1 were never saved.
 
-**Attempts and cost:** Nothing else was tried.
+**Attempts and cost:** [J18](J18-rotation-lost-in-rollback.md) later restored both.

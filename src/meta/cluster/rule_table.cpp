@@ -63,7 +63,9 @@ Result<pb::RuleHistory> restore_rules(CommandContext& context, const pb::RuleHis
   const bool is_lost = saved.cluster_id() == map.cluster_id() &&
                        std::ranges::count(saved.revisions(), revision) != 0 &&
                        *saved.revisions().rbegin() != revision;
-  if (is_lost && validate_rule_set(saved.document().rule_set(), ClusterView(map))) {
+  pb::RuleSet rules = saved.document().rule_set();
+  rules.clear_version();  // That is all that `rules clear` leaves.
+  if (is_lost && (rules.ByteSizeLong() == 0 || validate_rule_set(rules, ClusterView(map)))) {
     *history.mutable_revisions() = saved.revisions();
     context.store.store(make_history_key(), history);
     store_rules(context, std::move(map), saved.document());

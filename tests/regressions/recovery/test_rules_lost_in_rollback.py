@@ -44,6 +44,20 @@ def test_lost_rules_return(cluster, has_earlier_rule):
     assert wait_until(lambda: "lost-rule" in cluster.run_exnode("rules", "show").stdout, 30)
 
 
+def test_cleared_rules_do_not_return(cluster):
+    create_small_cluster(cluster, "--meta-nodes=1", mount_count=1)
+    apply_rule(cluster, "cleared-rule")
+    cluster.stop()
+    copy_data_directories(cluster, "meta0")
+    cluster.start_all()
+    cluster.run_exnode("rules", "clear")
+    assert wait_until(lambda: not has_saved_rule(cluster, "cleared-rule"), 30)
+    cluster.stop()
+    restore_data_directories(cluster, "meta0")
+    cluster.start_all()
+    assert wait_until(lambda: "No rules" in cluster.run_exnode("rules", "show").stdout, 30)
+
+
 def test_lost_rules_do_not_replace_later_ones(cluster):
     """The node with the lost rules returns only after others have been applied."""
     roll_back_rule(cluster, has_earlier_rule=True)
