@@ -27,7 +27,19 @@ serves the latest snapshot in which the file is *longer* than that.
 `KeepsEachSnapshotThroughUnfinishedTruncationsAndDeletions` interleaves single steps with writes, holes, further truncations, deletions and snapshots. `test_large_truncation.py` runs a trim on a cluster.
 The simulation's files are too small for a trim. The test of a million extents now waits for the trim before it counts live bytes.
 
-**Cost:** A commit that extends a file, and each deletion, read up to three more records. A write beyond an unfinished trim waits for it.
+It passed 120 seeds, and fails if a step serves only the latest snapshot.
+
+**Measured:** A file of 400,000 extents that a snapshot holds, on one shard with default durability, tmpfs and two shared cores. Another mount called `chmod` in a loop, whose longest call took 5 to 12 ms before.
+Three alternating runs each, in ms:
+
+| | cba6541 | Now |
+|---|---|---|
+| `truncate` to 0 | 278, 391, 198 | 3, 3, 3 |
+| Longest `chmod` beside it | 282, 387, 199 | 12, 37, 9 |
+| From its start to the `fsync` of a write at the old end | 283, 396, 203 | 453, 459, 430 |
+| Longest `chmod` beside a deletion | 153, 150, 290 | 9, 10, 9 |
+
+**Cost:** A commit that extends a file, and each deletion, read a few more records (not measured). A write beyond an unfinished trim waits for it.
 
 **Remaining:** A hole punch is still one command, since readers, snapshots and migrators would all have to skip a range *inside* the file. A commit may replace 262,144 extents. A truncation to a nonzero size reads
 the pages of the file's shorter part.

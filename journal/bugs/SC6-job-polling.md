@@ -18,3 +18,6 @@ poll for each shard would cost nothing at all, but needs a new operation beside 
 next call. The test requires fewer than 64.
 
 **Remaining.** A start by itself still sends the whole table to each of its shards. Shard 0 and each shard also store it as one record, so sending only the change would need a new format on both.
+
+A second look built nothing. At most 256 jobs are active, and each has an entry of some tens of bytes, so the table is a few KB (estimated). A shard compares it with its copy, and edits only the queues that differ.
+The whole table is also what repairs a shard that has missed a message or was rolled back, so changes would need it as a fallback.
