@@ -5,6 +5,7 @@
 #include "client/restrictions.h"
 #include "common/background_thread.h"
 #include "common/huge_page_pool.h"
+#include "depot/disk_probe.h"
 #include "protocol/depot_protocol.h"
 
 namespace exnode::depot {
@@ -84,7 +85,8 @@ class DataService::Completion {
 
 DataService::DataService(const DepotConfig& config, const DiskIdentity& identity, DiskStore& store,
                          rpc::Credentials credentials)
-    : start_identity_(identity),
+    : directory_(config.data_dir),
+      start_identity_(identity),
       store_(store),
       device_(store.get_device()),
       added_latency_(config.added_latency),
@@ -372,6 +374,9 @@ Result<pb::ListAllocationsReply> DataService::list_allocations(
                               request.cluster_id() == start_identity_.cluster_id &&
                               request.depot() == start_identity_.depot_id;
   if (!is_for_restore) TRY(check_depot_id(request.depot()));
+  // The listing comes from memory, and a restore has no cluster map that shows a failed disk.
+  if (request.cluster_id() != 0 && !check_disk_reading(directory_, store_))
+    return pb::ListAllocationsReply();
   const size_t limit =
       request.limit() == 0 ? kMaxListingSize : std::min<size_t>(request.limit(), kMaxListingSize);
   auto allocations =

@@ -87,6 +87,7 @@ class DataService {
   /// Compares an allocation whose checksums are not bound with its segment. Does not block.
   void start_fragment_check(AllocationId id);
 
+  const std::filesystem::path directory_;
   const DiskIdentity start_identity_;
   DiskStore& store_;
   DeviceScheduler& device_;

@@ -29,6 +29,17 @@ Result<FileDescriptor> open_uncached_file(const std::filesystem::path& path, int
 
 }  // namespace
 
+/// Reads the identity file, which exists even on a disk that was full at the start.
+Status check_disk_reading(const std::filesystem::path& directory, DiskStore& store) {
+  const FileDescriptor file = TRY(open_uncached_file(directory / kIdentityFileName, O_RDONLY));
+  const Buffer block = Buffer::allocate(kBlockSize);
+  TRY(store.get_device().run_small_operation([&]() -> Status {
+    if (pread(file.get(), block.data(), block.size(), 0) >= 0) return {};
+    return make_system_error("read from", directory.native());
+  }));
+  return store.check_paths();
+}
+
 DiskProbe::DiskProbe(std::filesystem::path directory, DiskStore& store)
     : directory_(std::move(directory)),
       store_(store),
@@ -78,7 +89,7 @@ void DiskProbe::run(const std::stop_token& stop_token) {
 
 Fault DiskProbe::probe_disk() {
   begin_step("a read from the disk", pb::DepotHealth::CONDITION_FAILED);
-  if (const Status status = check_reading(); !status) {
+  if (const Status status = check_disk_reading(directory_, store_); !status) {
     return {pb::DepotHealth::CONDITION_FAILED, status.error().message};
   }
   sample_allocations();
@@ -97,19 +108,9 @@ void DiskProbe::begin_step(std::string_view subject, Condition hang_condition) {
   step_ = {subject, hang_condition, Clock::now()};
 }
 
-/// Reads the identity file, which exists even on a disk that was full at the start.
-Status DiskProbe::check_reading() {
-  const FileDescriptor file = TRY(open_uncached_file(directory_ / kIdentityFileName, O_RDONLY));
-  std::ranges::fill(block_.get_span(), 0);
-  TRY(store_.get_device().run_small_operation([&]() -> Status {
-    if (pread(file.get(), block_.data(), block_.size(), 0) >= 0) return {};
-    return make_system_error("read from", directory_.native());
-  }));
-  return store_.check_paths();
-}
-
 /// Overwrites one block in place, like the journal, which commits no file system metadata.
 Status DiskProbe::check_writing() {
+  std::ranges::fill(block_.get_span(), 0);
   const FileDescriptor file =
       TRY(open_uncached_file(directory_ / "probe", O_WRONLY | O_CREAT | O_DSYNC));
   TRY(store_.get_device().run_small_operation(

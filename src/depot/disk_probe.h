@@ -8,6 +8,9 @@
 
 namespace exnode::depot {
 
+/// Fails unless the device of `store` can be read, and `directory` still has its files. Blocks.
+Status check_disk_reading(const std::filesystem::path& directory, DiskStore& store);
+
 /// Tests with real I/O, every few seconds, that a store's disk can be read and written. The I/O
 /// runs on its own thread, so that a hung disk does not stop the heartbeats that report it.
 class DiskProbe {
@@ -28,7 +31,6 @@ class DiskProbe {
   void run(const std::stop_token& stop_token);
   Fault probe_disk();
   void begin_step(std::string_view subject, Condition hang_condition);
-  Status check_reading();
   Status check_writing();
   Status check_file_creation();
   /// Looks for damaged allocation files, and goes on for as long as it finds some.
