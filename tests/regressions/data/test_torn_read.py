@@ -1,16 +1,15 @@
-"""One read returns the bytes of one of the overlapping writes of other mounts, not a mixture."""
+"""QC6: a read returns the bytes of one of several overlapping writes, not a mixture."""
 
 import itertools
 import os
 import time
 
 from small_cluster import create_small_cluster
-from support import known_bug, run_workers
+from support import run_workers
 
 RECORD_SIZE = 3000
 
 
-@known_bug("QC6", is_race=True)
 def test_read_is_not_torn(cluster):
     mounts = create_small_cluster(cluster, mount_count=4)
     (mounts[0] / "file").write_bytes(bytes(2 * RECORD_SIZE))
