@@ -25,7 +25,7 @@ serves the latest snapshot in which the file is *longer* than that.
 
 **Tests:** `TestShards` and the simulated store now fail if a command writes over 1 MiB. `TruncatesAndDeletesLargeFilesInBoundedCommands` and `ManyCopiesLeaveInBoundedCommands` check the steps.
 `KeepsEachSnapshotThroughUnfinishedTruncationsAndDeletions` interleaves single steps with writes, holes, further truncations, deletions and snapshots. `test_large_truncation.py` runs a trim on a cluster.
-The simulation's files are too small for a trim. The test of a million extents now waits for the trim before it counts live bytes.
+The simulation's files are too small for a trim. The test of a million extents and `LayoutModelTest` now wait for a trim before they count live bytes. The latter was missed at first, since it had not been run with the gate's `RC_PARAMS=seed=1`.
 
 It passed 120 seeds, and fails if a step serves only the latest snapshot.
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "meta/layout/exnode_trim.h"
 #include "meta/layout/keys.h"
 #include "support/layout_cluster.h"
 
@@ -111,6 +112,8 @@ class Model {
     const uint64_t offset = draw(kMaxOffset);
     const uint64_t length = draw(kMaxOffset);
     cluster_.resize_file(inode, mode, offset, length);
+    // SnapshotModelTest interleaves other commands with the steps of a trim.
+    RC_ASSERT(cluster_.shards.run_until([&] { return !has_trim(cluster_.get_store(), inode); }));
     if (mode == pb::ResizeRequest::MODE_PUNCH_HOLE) {
       for (uint64_t index = offset; index < std::min(offset + length, file.size()); ++index) {
         file[index] = 0;

@@ -232,6 +232,22 @@ TEST_F(SegmentSwapTest, PolicyChangeBeforeThePreparationPreventsIt) {
   EXPECT_TRUE(is_migrated(packed.files[300], kMirror));
 }
 
+TEST_F(SegmentSwapTest, EarlierPreparationOfFewerInodesIsNotUsed) {
+  const PackedSegment packed = create_packed_files({tree_});
+  pb::PreparedSwap earlier;
+  earlier.set_segment(packed.id);
+  earlier.set_policy(kCapacity);
+  earlier.set_first_inode(packed.files.front());
+  earlier.set_last_inode(packed.files.back() - 1);
+  shards_.run_command(
+      0, [&](CommandContext& context) { CHECK(prepare_segment_swap(context, earlier)); });
+
+  EXPECT_EQ(run_job(start_job(tree_, kCapacity)).state(), pb::Job::STATE_SUCCEEDED);
+
+  EXPECT_EQ(count_migrated(packed.files, kCapacity), kFileCount);
+  EXPECT_NE(list_extents(packed.files.back()).at(0).segment, packed.id);
+}
+
 TEST_F(SegmentSwapTest, ThirdFailureFallsBackToSingleFiles) {
   const PackedSegment packed = create_packed_files({tree_});
   report_failure(claim_segment_swap());

@@ -175,7 +175,11 @@ void SegmentSwapPlanner::propose_preparation(SegmentId id, Candidate& candidate)
   context_.propose(op::kPrepareSegmentSwap, request, pb::PRIORITY_MIGRATION,
                    [this, id, &candidate](const Result<pb::PreparedSwap>& reply) {
                      shared_.request_dispatch();
-                     if (!reply) return reject_segment(id);
+                     // An earlier preparation is reused, but ignores the inodes outside its range.
+                     if (!reply || reply->first_inode() > candidate.files.front().inode ||
+                         reply->last_inode() < candidate.files.back().inode) {
+                       return reject_segment(id);
+                     }
                      candidate.stage = Stage::kValidating;
                      candidate.checked_count = 0;
                      candidate.prepared_swap = reply->id();
