@@ -15,7 +15,7 @@ import pytest
 
 from harness.kernel import RELEASE
 from small_cluster import suspend_mount
-from support import (USER_ID, capture_error, check_precondition, create_file, libc,
+from support import (USER_ID, capture_error, check_precondition, create_file, known_bug, libc,
                      make_depot_option, run_command, wait_until)
 
 CLONE_NEWNS = 0x20000
@@ -78,6 +78,23 @@ def test_other_user_does_not_take_report_of_closed_file(cluster, has_restarts):
             cluster.stop_processes("mount0")
             cluster.start_process("mount0")
     assert exit_codes == [1, 0, 1, 0]
+
+
+@known_bug("J40", is_race=True)
+def test_other_user_does_not_take_report_of_file_open_at_restart(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    path = create_file(cluster.mounts[0] / "file", b"old\n", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 4)
+    time.sleep(2)
+    with subprocess.Popen(["bash", "-c", 'exec 3>> "$0"; echo new >&3; echo; exec sleep 60', path],
+                          user=USER_ID, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        cluster.stop_processes("mount0")
+        cluster.start_process("mount0")
+        writer.kill()
+    exit_codes = [run_command("sync", "-f", cluster.mounts[0], user=user, check=False).returncode
+                  for user in (USER_ID + 1, USER_ID, USER_ID)]
+    assert exit_codes == [1, 1, 0]
 
 
 def create_private_cluster(cluster, mount_count=1):
