@@ -13,6 +13,8 @@ constexpr Duration kMinSurveyInterval = 1s;
 constexpr Duration kSurveyIntervalPerShard = 50ms;
 /// An eviction has stopped if it selects and copies nothing for this long plus a lease period.
 constexpr Duration kProgressTimeout = 30s;
+/// A policy for which an eviction has made no space is not demanded again for this long.
+constexpr Duration kUnmetDemandInterval = 10min;
 
 bool has_evictable_files(const pb::RulePassResult& pass, int watermark, int action) {
   if (watermark >= pass.histograms_size()) return true;  // The next pass will tell.
@@ -28,9 +30,8 @@ Status EvictionMonitor::check_full_tier(const pb::Policy& policy) {
   const int index = find_watermark(rules, policy);
   if (index < 0) return {};
   const pb::Watermark& watermark = rules.watermarks(index);
-  if (!get_tier_space(*cluster, policy.tier()).has_reached(watermark.high()) &&
-      !demand_policy(policy, *cluster, watermark))
-    return {};
+  const bool needs_demand = !get_tier_space(*cluster, policy.tier()).has_reached(watermark.high());
+  if (needs_demand && !can_demand_policy(policy, *cluster, watermark)) return {};
 
   const TimePoint now = context_.get_time();
   // The space of copied bytes is free within this time.
@@ -46,26 +47,36 @@ Status EvictionMonitor::check_full_tier(const pb::Policy& policy) {
   }
   if (now - shortage.work_time > release_delay + kMinSurveyInterval ||
       now - shortage.progress_time > progress_timeout) {
+    // No eviction has made space for the policy, so further ones would only empty the tier.
+    if (std::ranges::count(cluster->get_map().policy_demands(), policy.id(),
+                           &pb::PolicyDemand::policy) != 0) {
+      next_demand_times_[policy.id()] = now + kUnmetDemandInterval;
+      send_demand(policy.id(), /*has_ended=*/true);
+    }
     return {};
   }
+  if (needs_demand) send_demand(policy.id(), /*has_ended=*/false);
   return make_pending_space_error(
       fmt::format("tier '{}' is full, and its watermark is evicting files", policy.tier()));
 }
 
-bool EvictionMonitor::demand_policy(const pb::Policy& policy, const ClusterView& cluster,
-                                    const pb::Watermark& watermark) {
-  if (cluster.get_map().format_version() < op::kSetPolicyDemand.format_version) return false;
-  pb::PolicyDemand demand;
-  demand.set_policy(policy.id());
-  pb::ClusterMap map = cluster.get_map();
-  *map.add_policy_demands() = demand;
-  if (!get_tier_space(ClusterView(std::move(map)), policy.tier()).has_reached(watermark.high()))
+bool EvictionMonitor::can_demand_policy(const pb::Policy& policy, const ClusterView& cluster,
+                                        const pb::Watermark& watermark) {
+  if (cluster.get_map().format_version() < op::kSetPolicyDemand.format_version ||
+      context_.get_time() < next_demand_times_[policy.id()])
     return false;
-  if (pending_demands_.insert(policy.id()).second) {
-    context_.call_shard(op::kSetPolicyDemand, kRootShard, demand,
-                        [this, id = policy.id()](auto) { pending_demands_.erase(id); });
-  }
-  return true;
+  pb::ClusterMap map = cluster.get_map();
+  map.add_policy_demands()->set_policy(policy.id());
+  return get_tier_space(ClusterView(std::move(map)), policy.tier()).has_reached(watermark.high());
+}
+
+void EvictionMonitor::send_demand(PolicyId policy, bool has_ended) {
+  if (!pending_demands_.insert(policy).second) return;
+  pb::PolicyDemand demand;
+  demand.set_policy(policy);
+  demand.set_has_ended(has_ended);
+  context_.call_shard(op::kSetPolicyDemand, kRootShard, demand,
+                      [this, policy](auto) { pending_demands_.erase(policy); });
 }
 
 void EvictionMonitor::start_survey(Shortage& shortage, const ClusterView& cluster, int watermark) {

@@ -37,16 +37,18 @@ class EvictionMonitor {
     uint32_t pending_call_count = 0;
   };
 
-  /// If the tier reaches `watermark` once its fill counts `policy`, asks shard 0 to count that
-  /// policy, and returns true.
-  bool demand_policy(const pb::Policy& policy, const ClusterView& cluster,
-                     const pb::Watermark& watermark);
+  /// Returns whether the tier reaches `watermark` once its fill counts `policy`, unless such a
+  /// demand has recently been in vain.
+  bool can_demand_policy(const pb::Policy& policy, const ClusterView& cluster,
+                         const pb::Watermark& watermark);
+  void send_demand(PolicyId policy, bool has_ended);
   void start_survey(Shortage& shortage, const ClusterView& cluster, int watermark);
   void finish_survey(Shortage& shortage) const;
 
   LeaderContext& context_;
   std::map<std::string, Shortage> shortages_;  ///< By tier.
   std::set<PolicyId> pending_demands_;
+  std::map<PolicyId, TimePoint> next_demand_times_;
 };
 
 }  // namespace exnode::meta

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from support import MIB, capture_error, make_depot_option, write_files
+from support import MIB, capture_error, make_depot_option, wait_until, write_files
 from tiers import apply_rules, create_policy_directory, list_depots, stop_depots_for_maintenance
 
 # The watermark of the example in docs/rules.md.
@@ -44,8 +44,8 @@ def test_watermark_evicts_before_writes_fail(cluster, maintenance):
                            f"{cluster.run_exnode('rules', 'status').stdout}")
 
 
-def test_watermark_evicts_for_a_wider_policy_that_no_rule_names(cluster):
-    """Four copies need the one small depot, which is full while the tier is at a third."""
+def create_wide_directory(cluster):
+    """Its four copies need the one small depot, which is full while the tier is at a third."""
     cluster.create("--no-throttle", "--depot-capacity=128MiB", "--meta-shards=1",
                    make_depot_option(4, 9))
     path = cluster.get_config_path("ssd-3")
@@ -53,6 +53,20 @@ def test_watermark_evicts_for_a_wider_policy_that_no_rule_names(cluster):
     cluster.add_setting(["ssd-3"], "capacity = '32MiB'")
     cluster.run_exnode("policy", "create", "wide", "--copies", 4, "--tier", "ssd")
     apply_rules(cluster, RULES)
-    directory = create_policy_directory(cluster, "wide", "wide")
+    return create_policy_directory(cluster, "wide", "wide")
+
+
+def test_watermark_evicts_for_a_wider_policy_that_no_rule_names(cluster):
+    directory = create_wide_directory(cluster)
     cluster.run_exnode("policy", "unset", directory)
     assert capture_error(write_files, directory / "file", 48, MIB) is None
+
+
+def test_fill_stops_counting_a_policy_that_no_eviction_helps(cluster):
+    """QR5. The files have an explicit policy, so none may be evicted."""
+    def get_fill_percent():
+        return int(re.search(r"tier ssd at (\d+)", cluster.run_exnode("rules", "status").stdout)[1])
+
+    directory = create_wide_directory(cluster)
+    assert capture_error(write_files, directory / "file", 48, MIB) == "ENOSPC"
+    assert wait_until(lambda: get_fill_percent() < 70, 60), f"{get_fill_percent()=}"
