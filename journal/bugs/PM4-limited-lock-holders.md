@@ -20,7 +20,8 @@ Write-back takes the tokens of the file's only user.
 
 **Tests:** `tests/regressions/mount/test_limited_long_write.py`, which now asserts an order instead of 4 s, and `test_limited_creates_delay_no_other_user`. Both also check that the limit still applies.
 
-**Cost:** An `ls -l` frees the rest of a long write from its delay. A thread's minimum is one change of a directory a second instead of one request. Every search of such a directory sends a GETATTR.
+**Cost:** An `ls -l` frees the rest of a long write from its delay. A thread's minimum is one change of a directory a second instead of one request. Every search of such a directory sends a GETATTR, which takes a token.
+In one run each at 20 operations a second, the user's creates fell from 8.6 to 5.2 a second, and renames from 7.4 to 3.1.
 
 **Remaining:**
 - A waiter whose lookup precedes the write's first delay is not noticed, nor is any if the writer cannot be traced.

@@ -10,4 +10,5 @@
 
 **Test:** `tests/regressions/retention/test_restore_after_depth_first_removal.py`.
 
-**Remaining:** If the listing finds further names, such as dot files that `*` has omitted, only those return by default. The mount cannot tell that from a program that removes a stale journal and later its database.
+**QR4:** The retest found that only the dot files returned if `*` had omitted any. By its requests, that `rm` equals a program that removes a stale journal and later its database. So the mount now goes by the
+process's name: no listing by `rm` ends a pass. The test is `test_restore_beside_dot_file.py`. Another program that does the same still makes two removals.

@@ -110,9 +110,10 @@ Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offse
   if (cookie < kDotDotCookie) {
     request.mount.directory_pages.erase_page(info->fh);
     const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
-    // `rm -r` also lists a directory that its earlier arguments have emptied. That ends no pass.
     request.mount.removals.record_listing(inode, request.caller.pid, Clock::now(), [&] {
-      return record.entry_count() == 0 ? 0 : describe_removal(request).id();
+      // No pass ends if no name is left, nor one of `rm`, which has no files of its own.
+      const pb::Removal removal = describe_removal(request);
+      return record.entry_count() == 0 || removal.program() == "rm" ? 0 : removal.id();
     });
     if ((get_listing_flags() & O_NOATIME) == 0) request.mount.access_times.record_access(record);
     if (cookie < kDotCookie) writer.add_entry(".", inode, S_IFDIR, kDotCookie);
