@@ -60,9 +60,8 @@ Result<pb::RuleHistory> restore_rules(CommandContext& context, const pb::RuleHis
   const uint64_t revision = *history.revisions().rbegin();
   history.set_cluster_id(map.cluster_id());
   // Rules that were set since a rollback are no ancestor of the lost ones, and so they stay.
-  const bool is_lost = saved.cluster_id() == map.cluster_id() &&
-                       std::ranges::count(saved.revisions(), revision) != 0 &&
-                       *saved.revisions().rbegin() != revision;
+  const bool is_lost =
+      saved.cluster_id() == map.cluster_id() && op::descends_from_revision(saved, revision);
   pb::RuleSet rules = saved.document().rule_set();
   rules.clear_version();  // That is all that `rules clear` leaves.
   if (is_lost && (rules.ByteSizeLong() == 0 || validate_rule_set(rules, ClusterView(map)))) {

@@ -36,7 +36,7 @@ Status SettingsWitness::follow_map(const pb::ClusterMap& map, client::MetaClient
 
 Status SettingsWitness::follow_rules(const pb::ClusterMap& map, client::MetaClient& client) {
   if (map.format_version() < op::kRestoreRules.format_version ||
-      followed_rule_version_ == map.rule_set().version()) {
+      followed_rule_version_ == map.rule_set().version() || refusing_version_ == map.version()) {
     return {};
   }
   const auto path = path_.parent_path() / fmt::format("rules.{}", node_id_);
@@ -48,6 +48,12 @@ Status SettingsWitness::follow_rules(const pb::ClusterMap& map, client::MetaClie
   if (saved.has_document() || map.rule_set().version() != 0) {
     const pb::RuleHistory current =
         TRY(client.call(op::kRestoreRules, kRootShard, saved, {.timeout = kRootShardTimeout}));
+    const uint64_t revision = *current.revisions().rbegin();
+    if (saved.cluster_id() == current.cluster_id() && op::descends_from_revision(saved, revision)) {
+      spdlog::warn("shard 0 has lost the rules in {}, and lacks a policy of them", path.native());
+      refusing_version_ = map.version();
+      return {};
+    }
     TRY(save_node_file(path, node_id_, op::kRestoreRules.format_version, current));
   }
   followed_rule_version_ = map.rule_set().version();

@@ -29,6 +29,7 @@ class SettingsWitness {
   const NodeId node_id_;
   uint64_t followed_version_ = 0;
   std::optional<uint64_t> followed_rule_version_;
+  uint64_t refusing_version_ = 0;     ///< Of the last map under which lost rules did not return.
   uint64_t saved_nodes_version_ = 0;  ///< Of the last map that was passed to save_nodes().
   mutable std::mutex mutex_;          ///< Guards `settings_` against follow_map().
   pb::ClusterMap settings_;

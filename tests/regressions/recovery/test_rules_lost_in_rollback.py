@@ -44,6 +44,16 @@ def test_lost_rules_return(cluster, has_earlier_rule):
     assert wait_until(lambda: "lost-rule" in cluster.run_exnode("rules", "show").stdout, 30)
 
 
+def test_lost_rules_wait_for_their_policy(cluster):
+    """QD1: the node offers its rules while shard 0 still lacks their policy."""
+    roll_back_rule(cluster, has_earlier_rule=True)
+    get_saved_path(cluster).with_name("map_settings.1").unlink()
+    cluster.start_all()
+    assert wait_until(lambda: "lacks a policy" in cluster.read_logs("meta0*"), 30)
+    cluster.run_exnode("policy", "create", "lost-rule", "--copies", 2, "--tier", "ssd")
+    assert wait_until(lambda: "lost-rule" in cluster.run_exnode("rules", "show").stdout, 30)
+
+
 def test_cleared_rules_do_not_return(cluster):
     create_small_cluster(cluster, "--meta-nodes=1", mount_count=1)
     apply_rule(cluster, "cleared-rule")
