@@ -117,3 +117,52 @@ then found that thread still inside the READ handler, so the watchdog left the s
 | A remote write, `open`, `sendfile`, and a wait until all threads of the mount sleep | 0 |
 
 The test now has the last set-up. Its assertions are the same.
+
+## Repetitions of the short tests
+
+**Problem.** About every second whole run still failed one test, each time another. Whole runs give each test too few samples, so the short ones were repeated
+with 25 workers on 10 cores, which they saturated. Some rounds pinned each worker to one or two cores. The programs were those of cf461f4a, and later of newer commits.
+
+| Tests | Rounds | Runs | Failures |
+|---|--:|--:|--:|
+| Regression tests under 10 s | 7 | About 5,300 | 2 |
+| Regression tests of 10 to 25 s | 3 | About 900 | 1 |
+| Regression tests of 25 to 70 s, and those of upgrades | 1 | 165 | 0 |
+| Integration tests under 12 s, and some longer ones | 5 | 4,010 | 0 |
+| Unit-test programs, 5 to 12 at once on 4 shared cores | 16 to 281 each | 1,616 | 9 |
+| Cluster tests that were added or changed meanwhile, and older ones of quotas and permissions | 10 to 20, and 3 to 5 | 2,166 | 0 |
+
+The longer tests, the simulations, the package test and the sanitizer builds were not repeated.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_fsck_names_unreadable_file[snapshot]` | The replaced inode was deleted between the scan and the query of its name | It waits for that deletion |
+| `test_old_copy_frees_no_synced_bytes[full_disks]` | A mount that is paused for a third of the lease period, here 1.7 s, loses its reservation and uploads again, to full disks | A lease period of 15 s. It also waits for each upload, in place of 60 ms |
+| `PackingTest.ConcurrentShortUploads…` | The depots resumed after 100 ms, before the uploads had begun | The writes start together, and the pause is 1 s |
+| `FileTest.RandomReadSplit…` | Slow replies look like seeks, and started a read-around | Its reads are 256 KiB, which start none |
+| `BackgroundThreadTest.KeepsAMinimumShare…` | The foreground thread had only 73 ms of CPU time in the test's 2 s | It continues until the share is reached, for up to 2 s of CPU time |
+| `NodeTest.AddsShardWhoseFounderLostItsDisk`, four times | Without witnesses, a restarted and an emptied node cannot elect a leader. So node 3 must return before node 2 steps down, after 0.8 to 1.5 s | The nodes start concurrently, from tmpfs. `LeaderChangeTest` waits for all followers before it stops a node |
+
+The wrong guesses:
+
+- For the full disks, the 60 ms were blamed first, and the fix passed 12 runs. But cba6541 then failed in the set-up instead of the assertion, with either version of the test.
+  Inserted delays showed that 0.5 s more was fatal. With the longer lease period, cba6541 fails the assertion in 3 of 3 runs.
+- The packing test was run with eight processes on one core. It failed 1 of 120 runs unchanged, 2 of about 650 with latches alone, and none of 323 with the longer pause.
+- Pinning the workers to single cores found nothing.
+- Each numeric comparison in an assertion or precondition was logged with its operands, and so was each wait that took over 30% of its timeout. No margin was both small and variable.
+
+Two causes were found by reading:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A test that creates a mount namespace copies the mounts of all running tests, and keeps them alive after their unmount | With such a copy made before each `umount`, 7 of 27 cases failed, in `test_lost_mount_point.py`, `test_mount_helper.py`, `test_stopping_mount.py` and `test_syncfs.py` | Each regression worker has its own mount namespace |
+| `kill` returns before the threads of a process stop, so a paused daemon can still answer | None has failed | Fifteen pauses of depots and metadata nodes wait for the stop. `pause_processes` does not, since the fault tests overlap pauses and kills |
+
+These failed only on heavily oversubscribed cores, and can still fail there:
+
+| Test | What it needs |
+|---|---|
+| `NodeTest.AddsShardWhoseFounderLostItsDisk` | One start of a node within 0.8 s. It passed 24 runs after the change; starting node 3 first, alone, failed 2 of 73. A start order that cannot fail would complete the shard before its founder returns |
+| `LostWriteTest`, whose `write_timeout` is 1 ms | No stall of the fake depots for about 2 s |
+| `ChannelTest.WaitsForAHandshakeThatIsQueuedAtABusyServer` | Probably 100 handshakes within its liveness timeout of 2 s; not traced |
+| About 40 tests that read `voter_of`, such as `test_access_time_is_saved_on_available_shard` | Each node's answer to `exnode cluster status` within 700 ms. A late node is listed without shards |
