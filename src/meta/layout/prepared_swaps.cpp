@@ -6,7 +6,6 @@
 namespace exnode::meta {
 namespace {
 
-constexpr uint32_t kRangeCheckFormatVersion = 5;
 constexpr int kMaxPreparedSwapCount = 128;
 /// A file with more extents is assumed to reference every segment whose inode range contains it.
 constexpr size_t kMaxCheckedExtentCount = 128;
@@ -42,13 +41,7 @@ std::optional<pb::PreparedSwap> find_prepared_swap(const Reader& store, SegmentI
 Result<pb::PreparedSwap> prepare_segment_swap(CommandContext& context,
                                               const pb::PreparedSwap& request) {
   const auto existing = find_prepared_swap(context.store, request.segment());
-  // A snapshot can add a file between an earlier attempt's listing and its preparation.
-  if (existing && existing->policy() == request.policy() &&
-      (context.format_version < kRangeCheckFormatVersion ||
-       (existing->first_inode() <= request.first_inode() &&
-        request.last_inode() <= existing->last_inode()))) {
-    return *existing;
-  }
+  if (existing && existing->policy() == request.policy()) return *existing;
   pb::PreparedSwapTable table = load_prepared_swaps(context.store);
   erase_swaps(table, [&](const auto& swap) { return swap.segment() == request.segment(); });
   if (table.swaps_size() == kMaxPreparedSwapCount) table.mutable_swaps()->DeleteSubrange(0, 1);

@@ -13,7 +13,7 @@ namespace exnode::meta {
 std::optional<pb::PreparedSwap> find_prepared_swap(const Reader& store, SegmentId segment);
 
 /// The handler of op::kPrepareSegmentSwap. Returns the existing prepared swap of the segment if it
-/// has the same policy, and its range includes the inodes. Cancels the oldest if the table is full.
+/// has the same policy. Cancels the oldest one if the table is full.
 Result<pb::PreparedSwap> prepare_segment_swap(CommandContext& context,
                                               const pb::PreparedSwap& request);
 

@@ -2,7 +2,6 @@
 #include "meta/layout/keys.h"
 #include "meta/layout/prepared_swaps.h"
 #include "meta/layout/release_holds.h"
-#include "meta/work/operations.h"
 #include "packed_fixture.h"
 #include "protocol/operations/snapshots.h"
 #include "rpc/error_conversion.h"
@@ -56,22 +55,6 @@ class SegmentSwapTest : public PackedTest {
 
   uint64_t job_ = 0;
 };
-
-TEST_F(SegmentSwapTest, RepeatedPreparationCoversFurtherInodes) {
-  const PackedSegment packed = create_packed_files({tree_});
-  pb::PreparedSwap request;
-  request.set_segment(packed.id);
-  request.set_policy(kCapacity);
-  request.set_first_inode(std::ranges::min(packed.files));
-  for (const InodeId last_inode : {request.first_inode(), std::ranges::max(packed.files)}) {
-    request.set_last_inode(last_inode);
-    ASSERT_TRUE(shards_.call(op::kPrepareSegmentSwap, 0, request));
-  }
-
-  ASSERT_TRUE(set_policy(request.last_inode(), kArchive));
-
-  EXPECT_FALSE(find_prepared_swap(shards_.get_store(0), packed.id));
-}
 
 TEST_F(SegmentSwapTest, JobKeepsExtentsAndReleasesOldFragments) {
   const PackedSegment packed = create_packed_files({tree_});
