@@ -9,6 +9,8 @@ inodes. A later attempt got that record back, since it had the same policy. A ch
 
 **Fix:** The planner rejects a prepared swap whose range lacks one of its inodes, so those files migrate one by one. That changes no command, and so also holds at format version 4.
 
+**Rejected:** cc5c53aa let the command replace a narrower record. That keeps the segment swap, but needs format version 5.
+
 **Wrong guess:** That the trims of [J50](J50-unbounded-commands.md) had caused it. The simulation's files are too small for one.
 
 **Test:** `SegmentSwapTest.EarlierPreparationOfFewerInodesIsNotUsed`. The seed's log is the same with the fix, up to the faulty swap. It was not reproduced on a cluster.
