@@ -34,4 +34,5 @@ The script ran once and is not in the repository. It had no snapshots, rollbacks
 **Cost.** Each node makes one listing of each depot for each of its shards, and the depot one `stat` for each allocation. That was not measured at scale. A backup that had
 an unreadable segment all along now needs `--use-outdated`, and so does one whose depots have partly moved to other addresses.
 
-**What remains.** With all depots stopped, against the runbook, `meta restore` has only the marks, and says so. Corruption that no scrub or read has found is not seen.
+**What remains.** With all depots stopped, against the runbook, `meta restore` has only the marks, and says so. A depot of cba6541 that starts without metadata cannot answer, so beside others that do, an intact backup can be refused (QR6, from an independent, model-run retest).
+Corruption that no scrub or read has found is not seen.

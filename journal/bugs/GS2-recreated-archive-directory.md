@@ -12,4 +12,7 @@ backup is `lagging` and keeps its hold.
 
 **Rejected:** An exit. systemd would restart the archiver on the empty mount point, which supersedes the real archive.
 
+**Remains (QR3):** An independent, model-run retest removed the directory under metadata load. In 3 of 7 runs a merge was in progress, and RocksDB's error ended the archiver. A round in
+progress also leaves change files on the covered disk. Every restore after the directory's return was right. A fix must make all paths relative to the locked directory; it was not tried.
+
 **Test:** `tests/regressions/operations/test_missing_archive_directory.py`.
