@@ -142,6 +142,17 @@ Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
       relies_on_kernel(record)) {
     return {};
   }
+  // The ACL was read after the mode, and may have been removed together with it.
+  if (record.has_xattrs() &&
+      TRY(names_.get_inode(inode, request_.get_stop_token())).mode() != record.mode()) {
+    PermissionCheck later_check = *this;
+    later_check.records_.clear();
+    later_check.preconditions_.Clear();
+    TRY(later_check.check_access(inode, access));
+    // The shard refuses both modes at once, so a command is checked again.
+    preconditions_.MergeFrom(later_check.preconditions_);
+    return {};
+  }
   if (!lacks_groups()) return make_posix_error(EACCES);
   return make_posix_error(EACCES,
                           "the mount cannot read the groups of a caller outside its PID namespace");

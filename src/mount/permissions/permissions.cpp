@@ -64,6 +64,9 @@ Status check_empty_change(Request& request, PermissionCheck& check,
   if (const auto call = request.inspector.get_call_number();
       call && std::ranges::count(kChownCalls, *call) > 0) {
     TRY(check.check_ownership(record.id()));
+    // The kernel has checked nothing, so root may lack the capability.
+    if (request.caller.uid == 0)
+      TRY(PermissionCheck(request, pb::Preconditions{}).check_ownership(record.id()));
     set_cleared_bits(change, record, chown_bits);
   } else if (check.is_owner(record)) {
     set_cleared_bits(change, record, write_bits);  // All three calls clear these.
