@@ -1,11 +1,11 @@
 # Independent tests of cf461f4a
 
 Three independent, model-run tests had an hour each, on a heavily loaded machine. They found 23 bugs, 11 of them regressions from fixes and speed work since cba6541.
-[bugs/](bugs/) has each.
+[bugs/](bugs/) has each. Commit messages name VC and VD as QC and QD, prefixes that older bugs already had.
 
 | Part | Finds | Runs without a loss of saved data |
 |---|---|---|
-| The core, against each promise | QC1 to QC6 | Three history checks with 417,000 calls and 150 faults; four runs of 5 to 12 mounts with 236 faults; five with changes of membership, old and empty disks |
+| The core, against each promise | VC1 to VC6 | Three history checks with 417,000 calls and 150 faults; four runs of 5 to 12 mounts with 236 faults; five with changes of membership, old and empty disks |
 | The speed changes | QS1 to QS6 | Nine runs of 3 to 5 minutes with jobs, rules, snapshots, faults and daemons of cba6541; 58 rounds of lapsed leases; the hourly merge, in a build with an interval of 4 s |
 | The operator's tools | QO1 to QO11 | Rolling upgrades under load, restores during changes of membership, 38 power losses of the archiver, revocation, key rotation and drains |
 

@@ -1,6 +1,6 @@
 # QM4: the mount's own check combined an old mode with a removed ACL
 
-**Found by.** An independent, model-run test of the fix of [QC3](QC03-widened-mode-beside-acl.md). cba6541 has it too.
+**Found by.** An independent, model-run test of the fix of [VC3](VC03-widened-mode-beside-acl.md). cba6541 has it too.
 
 **Cause.** `PermissionCheck` reads the record and then the ACL, as the kernel does. If the ACL was replaced by a wider mode in between, the old mode alone gave `EACCES`.
 

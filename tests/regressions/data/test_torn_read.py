@@ -1,4 +1,4 @@
-"""QC6: a read returns the bytes of one of several overlapping writes, not a mixture."""
+"""VC6: a read returns the bytes of one of several overlapping writes, not a mixture."""
 
 import itertools
 import os

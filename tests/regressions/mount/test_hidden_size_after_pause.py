@@ -1,4 +1,4 @@
-"""QC1, QC2: calls on an idle read-only handle after a fault has hidden the kernel's size."""
+"""VC1, VC2: calls on an idle read-only handle after a fault has hidden the kernel's size."""
 
 import fcntl
 import multiprocessing

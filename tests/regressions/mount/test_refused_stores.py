@@ -1,4 +1,4 @@
-"""QC5: a call that saves mapped stores must fail if the mount has discarded them."""
+"""VC5: a call that saves mapped stores must fail if the mount has discarded them."""
 
 import ctypes
 import fcntl

@@ -1,4 +1,4 @@
-"""QC3: a user whom both the old ACL and the new mode admit must never get EACCES."""
+"""VC3: a user whom both the old ACL and the new mode admit must never get EACCES."""
 
 import multiprocessing
 import os

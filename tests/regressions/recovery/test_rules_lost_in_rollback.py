@@ -45,7 +45,7 @@ def test_lost_rules_return(cluster, has_earlier_rule):
 
 
 def test_lost_rules_wait_for_their_policy(cluster):
-    """QD1: the node offers its rules while shard 0 still lacks their policy."""
+    """VD1: the node offers its rules while shard 0 still lacks their policy."""
     roll_back_rule(cluster, has_earlier_rule=True)
     get_saved_path(cluster).with_name("map_settings.1").unlink()
     cluster.start_all()

@@ -1,4 +1,4 @@
-# QC3: `EACCES` while an ACL was replaced by a wider mode
+# VC3: `EACCES` while an ACL was replaced by a wider mode
 
 **Found by.** An independent, model-run test, in about half of its rounds, also on cba6541.
 

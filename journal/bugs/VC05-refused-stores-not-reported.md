@@ -1,4 +1,4 @@
-# QC5: `close`, an unlock and `syncfs` succeeded after the mount had discarded mapped stores
+# VC5: `close`, an unlock and `syncfs` succeeded after the mount had discarded mapped stores
 
 **Found by.** An independent, model-run test. The fix of [DR3](DR03-append-only-overwrite.md) caused it.
 

@@ -1,4 +1,4 @@
-# QC4: root without `CAP_FSETID` kept setuid bits when it wrote
+# VC4: root without `CAP_FSETID` kept setuid bits when it wrote
 
 **Found by:** an independent, model-run test. Release cba6541 has it too.
 

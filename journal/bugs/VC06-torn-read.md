@@ -1,4 +1,4 @@
-# QC6: one `read` mixed two other mounts' overlapping writes
+# VC6: one `read` mixed two other mounts' overlapping writes
 
 **Found by.** An independent, model-run test: 15% of the reads of a record that four mounts kept replacing, and 5% on cba6541.
 

@@ -1,8 +1,8 @@
-# QD1 and QD2: some lost rules did not return
+# VD1 and VD2: some lost rules did not return
 
 **Found by:** an independent, model-run test of the fix of [J18](J18-rotation-lost-in-rollback.md).
 
-**How they showed:** After a forced recovery, rules that named a lost policy never returned if their node had restarted during the outage (QD1). A lost `rules clear` was not repeated (QD2).
+**How they showed:** After a forced recovery, rules that named a lost policy never returned if their node had restarted during the outage (VD1). A lost `rules clear` was not repeated (VD2).
 
 **Cause:** Shard 0 refused the saved rules as invalid: the policy returned only a moment later, or the rule set was empty. The node then saved the older rules over its own.
 
