@@ -130,7 +130,7 @@ with 25 workers on 10 cores, which they saturated. Some rounds pinned each worke
 | Regression tests of 25 to 70 s, and those of upgrades | 1 | 165 | 0 |
 | Integration tests under 12 s, and some longer ones | 5 | 4,010 | 0 |
 | Unit-test programs, 5 to 12 at once on 4 shared cores | 16 to 281 each | 1,616 | 9 |
-| Cluster tests that were added or changed meanwhile, and older ones of quotas and permissions | 10 to 20, and 3 to 5 | 2,166 | 0 |
+| Cluster tests that were added or changed meanwhile, and older ones of quotas and permissions | Mostly 10 to 20, and 3 to 5 | 2,280 | 0 |
 
 The longer tests, the simulations, the package test and the sanitizer builds were not repeated.
 
