@@ -32,3 +32,22 @@ Of 52 promises that nobody had checked, 14 held in one direct check, and 5 in th
 - Jobs to `mirror` took 15 to 33 s beside 245 paused jobs, against 2 to 7 s to `capacity`.
 - `migrate` with 5,000 paths of 1,000 files reported 1,904 files.
 - Not tried: the long holds of heartbeats, which need many mounts; the link pacer on shaped links; a real maintenance window.
+
+## Retests of the fixes, at 0c405ea1
+
+Three further independent, model-run tests had 30 minutes each. They found 15 bugs: six that a fix had caused (QM1, QR1, QR2, QR5, QR6, QR8), and nine that it had left.
+
+| Part | Finds | Held | Not tried |
+|---|---|---|---|
+| Mounts | QM1 to QM5 | NP1, also through NFS; VC1 to VC5; RC6; K48; J37; J52; ordinary programs on a user's mount | PM4; NW3 with rings; a full `TMPDIR`; partitions; root squash |
+| Metadata and jobs | VD1, VD2 | J50 with up to 524,000 extents beside snapshots, migrations, failovers, restores and upgrades; ND3; QS3 to QS6 | NP2; NP3; the exact triggers of QS1 and QS2; quotas during a trim |
+| Backup, trash and space | QR1 to QR8 | 16 restores under load and kills; J35; QO2 to QO4, QO6, QO8 | NB12; `meta restore --shards` beside running depots; depots at new addresses |
+
+One history check of 150 s passed. A second was interrupted by its caller's timeout, and has no verdict.
+
+They also saw these, without a test:
+
+- After a pause, `FIONREAD`, `splice` and `SEEK_END` locks on writable handles can use an old size, as in K18.
+- On a user's mount, a pause gave a false denial by `access` below an unsearchable directory, and `EIO` from `sendfile` when the root was unsearchable.
+- A limited user's creates fell from 8.6 to 5.2 a second after the fix of NL3, in one run.
+- One paused depot delays a restore by 60 s.
