@@ -166,3 +166,5 @@ These failed only on heavily oversubscribed cores, and can still fail there:
 | `LostWriteTest`, whose `write_timeout` is 1 ms | No stall of the fake depots for about 2 s |
 | `ChannelTest.WaitsForAHandshakeThatIsQueuedAtABusyServer` | Probably 100 handshakes within its liveness timeout of 2 s; not traced |
 | About 40 tests that read `voter_of`, such as `test_access_time_is_saved_on_available_shard` | Each node's answer to `exnode cluster status` within 700 ms. A late node is listed without shards |
+
+The gate ran its unit tests beside `clang-tidy` and five builds, which oversubscribed the cores in just that way. They now start after the last compiler.
