@@ -168,3 +168,18 @@ These failed only on heavily oversubscribed cores, and can still fail there:
 | About 40 tests that read `voter_of`, such as `test_access_time_is_saved_on_available_shard` | Each node's answer to `exnode cluster status` within 700 ms. A late node is listed without shards |
 
 The gate ran its unit tests beside `clang-tidy` and five builds, which oversubscribed the cores in just that way. They now start after the last compiler.
+
+## Review of the tests that changed after cf461f4a
+
+An independent, model-run review read them. Three timeouts that fixes had raised are 10 s now (ND3, NL3, and PM4, which had 4 s as an expected failure), and J35's test has its ascending writes back.
+Two set-ups now wait for the limit and for the rollback's report. Those cases then passed 8 runs each, at a load average of 140. These stay weaker:
+
+| Test | What it misses |
+|---|---|
+| `test_limited_long_write.py` | A create in the same directory, and writes of 1 MiB |
+| The two tests of hidden sizes in `test_two_mounts.py` | A file that the paused mount itself has written and closed |
+| Users of `kill_voters_of_shard_0` | A simultaneous failover of shard 1 |
+| `FileTest.RandomReadSplit…` | Reads of 128 KiB |
+| `QuotasTest`, and the model of a changing tree | `kBusy` or an overcount for under 10 simulated seconds |
+| `NodeTest` | A disk's latency |
+| `BackgroundThreadTest.KeepsAMinimumShare…` | A share that is reached late on a busy core |

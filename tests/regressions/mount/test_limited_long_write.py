@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import time
 
 import pytest
 
@@ -22,6 +23,7 @@ def create_limited_directory(cluster):
         switch_user(USER_ID)
         while True:
             (directory / "probe").write_bytes(bytes(MIB // 4))
+            time.sleep(0.05)  # Without a limit yet, the dead bytes could fill the depots.
             if (directory / "end").exists():
                 return
 
@@ -53,7 +55,7 @@ def test_long_write_blocks_no_other_user(cluster, call):
     wait_for_writer = start_workers(write_file, 1)
     check_precondition(wait_until(lambda: os.fstat(descriptor).st_size >= 3 * MIB, 60),
                        "the write did not start within 60 s")
-    assert call_with_timeout(run_call, 45), f"root's {call} waited for the limited write"
+    assert call_with_timeout(run_call, 10), f"root's {call} waited for the limited write"
     assert wait_for_writer() == [96 * MIB]
 
 

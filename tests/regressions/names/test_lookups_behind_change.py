@@ -8,7 +8,7 @@ import pytest
 
 from names.test_serialized_lookups import kill_majority_of_shard_1, start_cluster, start_process
 from support import (USER_ID, call_with_timeout, check_precondition, create_directory,
-                     known_bug, make_depot_option, start_workers, switch_user)
+                     known_bug, make_depot_option, start_workers, switch_user, wait_until)
 
 
 @pytest.mark.parametrize("mount_index", [
@@ -47,11 +47,17 @@ def test_limited_creates_delay_no_other_user(cluster, limited_directory):
         for index in itertools.count():
             os.close(os.open(f"{worker_index}-{index}", os.O_CREAT, dir_fd=directory))
 
-    start_time = time.monotonic()
+    def count_files():
+        return len(os.listdir(cluster.mounts[1] / limited_directory))
+
+    def is_throttled():
+        return any(user["throttled"] for user in cluster.query_json("top", "--once")["users"])
+
     start_workers(create_files, 32)
+    check_precondition(wait_until(is_throttled, 60), "the limit did not apply within 60 s")
+    start_time, start_count = time.monotonic(), count_files()
     time.sleep(5)
     path = cluster.mounts[0] / "scratch/file"
-    assert call_with_timeout(path.read_text, 20) == "content", "root's read took over 20 s"
+    assert call_with_timeout(path.read_text, 10) == "content", "root's read took over 10 s"
     # Each thread may make one call a second, beside one that may have been queued for the lock.
-    file_count = len(os.listdir(cluster.mounts[1] / limited_directory))
-    assert file_count < 2 * 32 * (time.monotonic() - start_time)
+    assert count_files() - start_count < 2 * 32 * (time.monotonic() - start_time)

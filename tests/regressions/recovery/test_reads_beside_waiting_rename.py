@@ -27,10 +27,10 @@ def test_reads_work_while_changes_wait(cluster, target_shard):
     renamer = multiprocessing.Process(target=os.rename, args=(source / "file", target / "new"))
     renamer.start()
     time.sleep(2)
-    names = call_with_timeout(lambda: os.listdir(other_mount / "source"), 30)
+    names = call_with_timeout(lambda: os.listdir(other_mount / "source"), 10)
     try_start_processes(cluster, *DEPOT_NAMES)
     renamer.join(60)
-    assert names is not None, "the listing of the source directory blocked for 30 s"
+    assert names is not None, "the listing of the source directory blocked for 10 s"
     assert renamer.exitcode == 0
     assert os.listdir(other_mount / "source") == []
     assert sorted(os.listdir(other_mount / "target")) == ["file", "new"]

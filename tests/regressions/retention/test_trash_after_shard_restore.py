@@ -4,12 +4,23 @@ import time
 
 import pytest
 
-from backups import (ARCHIVER, accept_rollback, erase_data_directory, wait_for_restore_point,
-                     wait_until_healthy)
-from support import (check_precondition, create_directory_on_shard, format_result,
-                     make_depot_option, run_command)
+from backups import (ARCHIVER, accept_rollback, erase_data_directory, list_problems,
+                     wait_for_restore_point)
+from support import (LEASE_SECONDS, check_precondition, create_directory_on_shard, format_result,
+                     make_depot_option, run_command, wait_until)
 
 LOST_SHARD = 2
+
+
+def accept_reported_rollbacks(cluster):
+    """Depots report a rollback within a lease period, and each report needs an acceptance."""
+    time.sleep(LEASE_SECONDS + 1)
+
+    def try_accept():
+        accept_rollback(cluster, check=False)
+        return cluster.get_health() == "ok"
+
+    check_precondition(wait_until(try_accept, 120, 1), f"problems={list_problems(cluster)}")
 
 
 def restore_shard(cluster, shard):
@@ -28,8 +39,7 @@ def restore_shard(cluster, shard):
             cluster.run_exnode("meta", "recover", voters[0]["config"], "--shards", other_shard,
                                "--accept-data-loss")
     cluster.start_all()
-    accept_rollback(cluster)
-    wait_until_healthy(cluster)
+    accept_reported_rollbacks(cluster)
 
 
 @pytest.mark.parametrize("is_archived", [False, True], ids=["lost_start", "control"])
@@ -71,9 +81,7 @@ def test_removed_file_enters_the_trash_after_a_recovery(cluster, is_replicated):
         cluster.run_exnode("meta", "recover", cluster.get_config_path(name), "--shards", shard,
                            "--accept-data-loss")
     cluster.start_all()
-    time.sleep(6)  # Depots report a rollback within a lease period.
-    accept_rollback(cluster)
-    wait_until_healthy(cluster)
+    accept_reported_rollbacks(cluster)
     run_command("rm", directory / "thesis")
     result = cluster.run_exnode("trash", "restore", directory / "thesis", check=False)
     assert result.returncode == 0, format_result(result)

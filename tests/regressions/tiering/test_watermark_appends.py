@@ -20,6 +20,7 @@ policy = "capacity"
 
 
 @pytest.mark.parametrize("flags, stride", [pytest.param(os.O_APPEND, 1, id="append"),
+                                           pytest.param(0, 1, id="ascending"),
                                            pytest.param(0, 7, id="scattered")])
 def test_writers_wait_for_watermark(cluster, flags, stride):
     """Every file may be evicted, so no write to the tier of 3 x 56 MiB fails."""
