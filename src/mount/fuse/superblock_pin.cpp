@@ -22,9 +22,10 @@ constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 /// Returns no descriptor unless `mount_point` has a mount of `device`.
 FileDescriptor pick_superblock(const std::filesystem::path& mount_point, dev_t device) {
   const auto root = open_file(mount_point, O_PATH);
-  struct stat status{};
-  if (!root || fstatat(root->get(), "", &status, AT_EMPTY_PATH | AT_STATX_DONT_SYNC) != 0 ||
-      status.st_dev != device) {
+  struct statx status{};
+  // With an empty path, fstatat can ignore AT_STATX_DONT_SYNC, and then waits for shard 0.
+  if (!root || statx(root->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device) {
     return FileDescriptor();
   }
   return FileDescriptor(fspick(root->get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
