@@ -51,3 +51,5 @@ They also saw these, without a test:
 - On a user's mount, a pause gave a false denial by `access` below an unsearchable directory, and `EIO` from `sendfile` when the root was unsearchable.
 - A limited user's creates fell from 8.6 to 5.2 a second after the fix of NL3, in one run.
 - One paused depot delays a restore by 60 s.
+
+A fourth retest, of the later fixes, found VQ1 to VQ5. Two of them came from the second attempt on [K50](bugs/K50-posix-gaps.md), which was withdrawn.

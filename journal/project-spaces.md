@@ -57,7 +57,7 @@ exception to discarding such a command's effects. Lowering a quota first relied 
 A job's visit that exceeded the grant was first forwarded to its own shard. A job without `--recursive` never waits for forwards, and would have ended without the file.
 The visit's command now fails as a whole. Only a rename, which must not fail for a job's sake, still forwards.
 
-Users and groups first had no grants, since their released quotas let a write proceed while a shard is unavailable. They now have [grants that yield to an outage](bugs/K50-posix-gaps.md).
+Users and groups have no grants. Their released quotas let a write proceed while shard 0 or another shard is unavailable, and grants would make it wait.
 
 ## Tests and measurements
 
@@ -72,5 +72,6 @@ the unchanged scan makes 172,000 a second on 8 shards. That cluster has one meta
 ## What remains
 
 - Time the scan with three replicas on disks.
+- A shard that was just added enforces no quota for up to 0.5 s.
 - A rollback of some shards to the middle of a scan is not detected; the runbook says to create the project again.
 - `exnode usage` of a directory that is not a project's root walks the tree.

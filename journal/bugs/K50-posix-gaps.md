@@ -6,7 +6,7 @@
 lock (R7) or a query (M6).
 
 **Still open.** `fallocate` reserves neither space nor quota; stored bytes are immutable, so every overwrite
-needs new space. Quotas can be exceeded while a shard is unavailable. `MAP_SHARED` gives `ENODEV` on Linux 6.1, whose
+needs new space. Quotas can be exceeded across shards. `MAP_SHARED` gives `ENODEV` on Linux 6.1, whose
 kernel refuses it for direct handles. Each refused write or mapping is reported.
 
 **Given up:** the reservation of space. Even the strongest allocation fails: after 32 MiB of zeros were saved and
@@ -21,12 +21,16 @@ after a refusal withdrew it from all shards and gave it to those that had refuse
 concurrent files of 26, 26 and 45 KiB under a quota of 100 KiB, the last was lost with `EDQUOT` in five of five runs,
 against none before. A false refusal loses buffered writes, so it was dropped. A shard would have to request an amount.
 
-**Second attempt, kept:** the projects' grants do that, so users and groups now have them, for each quota that is set at format version 5. That test passes, and in `quotas_test.cpp`
-five shards get exactly 100 of 100 inodes. Two shards that cannot communicate must either wait or risk the excess, and the released behavior is to proceed. So a shard whose demand
-fails grants itself its shard limit, and a round ignores the grant of a silent shard.
+**Second attempt, withdrawn** (eb6f54d2, [K50.patch](../patches/K50.patch)): users and groups got the projects' grants. That test passed, and five simulated shards got exactly 100 of 100 inodes.
+A shard whose demand failed granted itself its shard limit. An independent, model-run retest then found stalls that are worse than the excess:
 
-*Cost, reasoned:* a round, with a query to each shard and two commits, for each eighth of the remainder. The first round or demand of an outage waits 3 s. Near the limit, a write waits up to 0.5 s for
-another shard's unused grant. A newly added shard has no limit for a user for 0.5 s. Nothing was measured at scale.
+| ID | Case, on two shared cores | With grants | Without |
+|---|---|---|---|
+| VQ1 | Four workers with temporary files of 100 kB, under a quota of 400 kB | 35 files; longest call 3.5 s | 393 files; 0.16 s |
+| VQ2 | The first create on a healthy shard while shard 0 is down, far from a user's and a group's quota | 6.2 s | 0.01 s |
+| VQ3 | Two `chown`s on two shards, 6 s after that outage | Both pass, beyond the quota | The same |
+
+By reading: a met demand stays protected for 0.5 s after its space is freed, the sender of demands does not remember that shard 0 is down, and no round lowers a shard's own grant.
 
 **Test.** `tests/regressions/mount/test_interrupted_calls.py`; an expected failure for `fallocate` in
 `test_open_limits.py`.

@@ -56,8 +56,8 @@ Status check_grant(CommandContext& context, const pb::Usage& usage, const UsageG
     set_amount(*demand.mutable_amounts(), resource, amount);
   });
   context.events.emplace_back(RefusalEvent{std::move(demand)});
-  return make_error(ErrorCode::kBusy, "shard {} awaits a part of the quota of {} {}", context.shard,
-                    get_subject_type_name(usage.subject()), get_subject_id(usage.subject()));
+  return make_error(ErrorCode::kBusy, "shard {} awaits a part of the quota of project {}",
+                    context.shard, get_subject_id(usage.subject()));
 }
 
 }  // namespace exnode::meta

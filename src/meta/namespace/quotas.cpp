@@ -17,7 +17,6 @@ namespace {
 
 /// The pause between two passes over all quotas.
 constexpr Duration kRefreshInterval = 500ms;
-constexpr uint32_t kOwnerGrantFormatVersion = 5;
 
 Key make_quota_key(QuotaSubject subject) { return make_key(NamespaceTable::kQuotas, subject); }
 
@@ -49,11 +48,8 @@ Result<pb::Empty> set_quota(CommandContext& context, const pb::Quota& quota) {
     stored.clear_expected_limits();
   }
   if (stored.has_limits()) stored.mutable_limits()->clear_version();
-  // A limit with a version needs grants.
-  if ((is_project || context.format_version >= kOwnerGrantFormatVersion) &&
-      stored.limits().ByteSizeLong() != 0) {
+  if (is_project && stored.limits().ByteSizeLong() != 0)
     stored.mutable_limits()->set_version(context.index);
-  }
   context.store.store(make_quota_key(quota.subject()), stored);
   return pb::Empty();
 }

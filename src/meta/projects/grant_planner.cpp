@@ -89,9 +89,6 @@ class GrantPlanner {
     for (ShardId shard = 0; shard < usages_.size(); ++shard) {
       const pb::GrantLedger::Entry& entry = get_entry(shard);
       uint64_t bound = get_amount(entry.bounds(), name);
-      // A user or group waits for no unavailable shard, whose usage the shard limits still count.
-      if (!usages_[shard] && get_subject_type(plan_.ledger.subject()) != SubjectType::kProject)
-        bound = 0;
       uint64_t used = bound;
       if (const std::optional<pb::Usage>& usage = usages_[shard]) {
         used = get_used_amount(*usage);

@@ -68,28 +68,7 @@ class DemandSender final : public LeaderService {
       return;
     }
     context_.call_shard(op::kDemandGrant, kRootShard, *demand,
-                        [this, subject](const Result<pb::Empty>& reply) {
-                          if (!reply && get_subject_type(subject) != SubjectType::kProject)
-                            grant_shard_limit(subject);
-                          send_demand(subject);
-                        });
-  }
-
-  /// A user's or group's writes must not depend on shard 0. Its next round lowers this grant.
-  void grant_shard_limit(QuotaSubject subject) {
-    const pb::Usage usage = load_usage(*context_.get_snapshot(), subject);
-    pb::SetGrantRequest request;
-    request.set_subject(subject);
-    pb::QuotaGrant& grant = *request.mutable_grant();
-    grant.set_version(usage.grant().version() + 1);
-    const pb::QuotaLimits& limits = usage.shard_limit();
-    grant.set_quota_version(limits.version());
-    set_amount(*grant.mutable_amounts(), kByteResource, limits.bytes());
-    set_amount(*grant.mutable_amounts(), kInodeResource, limits.inodes());
-    for (const pb::TierLimit& limit : limits.tiers())
-      set_amount(*grant.mutable_amounts(), make_tier_resource(limit.tier()), limit.bytes());
-    context_.propose(op::kSetGrant, request, pb::PRIORITY_FOREGROUND,
-                     [](const Result<pb::Empty>&) {});
+                        [this, subject](const Result<pb::Empty>&) { send_demand(subject); });
   }
 
   LeaderContext& context_;

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from support import (USER_ID, capture_error, create_directory_on_shard, create_file,
                      make_depot_option)
 
@@ -14,6 +16,7 @@ def test_quota_applies_when_its_command_returns(cluster):
         assert capture_error(os.chown, path, user_id, 0) == "EDQUOT"
 
 
+@pytest.mark.xfail(reason="K50: each shard may use all that is left of a quota", strict=False)
 def test_quota_is_exact_across_shards(cluster):
     cluster.create("--no-throttle", "--meta-shards=4", make_depot_option(3))
     paths = [create_file(create_directory_on_shard(cluster.mounts[0], str(shard), shard) / "file",

@@ -1,5 +1,4 @@
 #include "meta/namespace/usage.h"
-#include "meta/projects/grant_service.h"
 #include "namespace_fixture.h"
 
 namespace exnode::meta {
@@ -12,25 +11,13 @@ using testing::IsEmpty;
 constexpr uint32_t kUid = 1000;
 constexpr uint32_t kGid = 50;
 
-class QuotasTest : public testing::Test, public TestNamespace {
+class QuotasTest : public NamespaceFixture {
  protected:
-  QuotasTest() : TestNamespace(register_grant_service) {}
-
-  /// Repeats a command that waits for a grant, as a client does, for up to 10 s.
-  auto retry_while_busy(const auto& run_command) {
-    auto result = run_command();
-    for (int attempt = 0; attempt < 100 && get_outcome(result) == kBusyOutcome; ++attempt) {
-      shards.advance_time(kTickInterval);
-      result = run_command();
-    }
-    return result;
-  }
-
   Result<pb::Inode> create_owned_file(InodeId directory) {
     auto request = make_create_request(directory, std::to_string(++file_count_), S_IFREG);
     request.set_uid(kUid);
     request.set_gid(kGid);
-    return retry_while_busy([&] { return create(request); });
+    return create(request);
   }
 
   void set_quota(QuotaSubject subject, std::optional<uint64_t> bytes,
@@ -100,50 +87,15 @@ TEST_F(QuotasTest, InodeQuotaCountsAllShardsAndCanBeRemoved) {
   EXPECT_TRUE(create(request));
 }
 
-TEST_F(QuotasTest, AllShardsTogetherGetExactlyTheQuota) {
-  std::vector<InodeId> directories(kShardCount);
-  for (ShardId shard = 0; shard < kShardCount; ++shard)
-    directories[shard] = create_directory(kRootInode, "shard" + std::to_string(shard), shard);
-  set_quota(make_user_subject(kUid), std::nullopt, 100);
-  int file_count = 0;
-  for (int index = 0; index < 200; ++index) {
-    const int outcome = get_outcome(create_owned_file(directories[index % kShardCount]));
-    ASSERT_THAT(outcome, testing::AnyOf(0, EDQUOT));
-    file_count += outcome == 0;
-  }
-  EXPECT_EQ(file_count, 100);
-}
-
-TEST_F(QuotasTest, OwnerGetsTheRemainderWhileAnotherShardIsUnavailable) {
-  const InodeId first = create_directory(kRootInode, "first", 1);
-  const InodeId second = create_directory(kRootInode, "second", 2);
-  for (const ShardId isolated : {0, 2}) {
-    shards.call_filter = nullptr;
-    const uint64_t limit = isolated == 0 ? 100 : 200;
-    set_quota(make_user_subject(kUid), std::nullopt, limit);
-    ASSERT_TRUE(create_owned_file(second));
-    shards.advance_time(1s);
-    shards.call_filter = [=](const op::Descriptor&, ShardId source, ShardId target) {
-      return source != target && (source == isolated || target == isolated)
-                 ? TestShards::Delivery::kDropRequest
-                 : TestShards::Delivery::kDeliver;
-    };
-    for (int index = 0; index < 99; ++index) ASSERT_TRUE(create_owned_file(first)) << index;
-    EXPECT_EQ(get_outcome(create_owned_file(first)), EDQUOT);
-  }
-}
-
 TEST_F(QuotasTest, ByteQuotaRefusesOnlyGrowth) {
   const pb::Inode file = create_owned_file(kRootInode).value();
   edit_inode(file.id(), [](pb::Inode& inode) { inode.set_mapped_bytes(700); });
   set_quota(make_user_subject(kUid), 1000, std::nullopt);
   const auto check_growth = [&](ShardId shard, uint64_t byte_count) {
-    return retry_while_busy([&] {
-      Status status;
-      shards.run_command(
-          shard, [&](CommandContext& context) { status = check_quota(context, file, byte_count); });
-      return status;
-    });
+    Status status;
+    shards.run_command(
+        shard, [&](CommandContext& context) { status = check_quota(context, file, byte_count); });
+    return status;
   };
   for (const ShardId shard : {0, 1}) {
     EXPECT_TRUE(check_growth(shard, 300));
