@@ -52,4 +52,4 @@ They also saw these, without a test:
 - A limited user's creates fell from 8.6 to 5.2 a second after the fix of NL3, in one run.
 - One paused depot delays a restore by 60 s.
 
-A fourth retest, of the later fixes, found VQ1 to VQ5. Two of them came from the second attempt on [K50](bugs/K50-posix-gaps.md), which was withdrawn.
+A fourth retest, of the later fixes, found VQ1 to VQ5. J53, RC4, QM1, QM4 and QM5 held. Two of them came from the second attempt on [K50](bugs/K50-posix-gaps.md), which was withdrawn.

@@ -22,7 +22,7 @@ concurrent files of 26, 26 and 45 KiB under a quota of 100 KiB, the last was los
 against none before. A false refusal loses buffered writes, so it was dropped. A shard would have to request an amount.
 
 **Second attempt, withdrawn** (eb6f54d2, [K50.patch](../patches/K50.patch)): users and groups got the projects' grants. That test passed, and five simulated shards got exactly 100 of 100 inodes.
-A shard whose demand failed granted itself its shard limit. An independent, model-run retest then found stalls that are worse than the excess:
+A shard whose demand failed granted itself its shard limit. An independent, model-run retest then found these stalls:
 
 | ID | Case, on two shared cores | With grants | Without |
 |---|---|---|---|
@@ -31,6 +31,9 @@ A shard whose demand failed granted itself its shard limit. An independent, mode
 | VQ3 | Two `chown`s on two shards, 6 s after that outage | Both pass, beyond the quota | The same |
 
 By reading: a met demand stays protected for 0.5 s after its space is freed, the sender of demands does not remember that shard 0 is down, and no round lowers a shard's own grant.
+
+That retest advised keeping the change with a fix of VQ2, by which five users once blocked a sixth for 31 s. The quota was exact (20 files of 20, against 60), and held through failovers, added shards,
+`meta recover` and 150 users. It was withdrawn because an unfixed stall ranks above an exceeded quota.
 
 **Test.** `tests/regressions/mount/test_interrupted_calls.py`; an expected failure for `fallocate` in
 `test_open_limits.py`.

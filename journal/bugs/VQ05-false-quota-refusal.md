@@ -6,6 +6,6 @@
 
 **Cause, by reading:** A refused command refreshes the other shards' usage only once. By its second attempt, files that others have since removed count again.
 
-**Not fixed.** [Grants](K50-posix-gaps.md) lowered it to 0 of 162 and 5 of 115, but stalled the writers, and were withdrawn.
+**Not fixed.** [Grants](K50-posix-gaps.md) lowered it to 0 of 162 and 5 of 115, and in longer runs from 52 of 8,052 to 1 of 1,411, but stalled the writers, and were withdrawn.
 
 **Test:** `tests/regressions/data/test_quota_beside_removals.py`, an expected failure in `make scale-test`.
