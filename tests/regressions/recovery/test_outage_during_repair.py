@@ -28,6 +28,20 @@ def create_cluster(cluster):
     return directory
 
 
+def move_healthy_leader(cluster, directory):
+    """Makes meta4, which has no other shard, lead HEALTHY_SHARD, so that no balancing follows.
+
+    Each new leader waits again for the repairing node.
+    """
+    cluster.stop_processes(FAILING_NAME)
+    (directory / "missed").touch()  # With the shorter log, that node cannot win the election.
+    cluster.stop_processes(SURVIVOR_NAME)
+    cluster.start_process(FAILING_NAME)
+    check_precondition(
+        wait_until(lambda: cluster.find_leader(HEALTHY_SHARD)["name"] == "meta4", 30),
+        f"meta4 does not lead shard {HEALTHY_SHARD}")
+
+
 def interrupt_repair(cluster, failing_name, stopped_names):
     """Recovers shard 0 without `stopped_names`, and kills `failing_name` during the repair."""
     cluster.stop_processes(SURVIVOR_NAME)
@@ -76,7 +90,9 @@ def test_healthy_shard_changes_names_after_repair_is_interrupted(cluster):
 
 
 def test_healthy_shard_changes_names_after_repairing_node_is_killed(cluster):
-    descriptor = os.open(create_cluster(cluster), os.O_PATH)
+    directory = create_cluster(cluster)
+    descriptor = os.open(directory, os.O_PATH)
+    move_healthy_leader(cluster, directory)
     interrupt_repair(cluster, SURVIVOR_NAME, [])
     check_name_changes(cluster, Path(f"/proc/{os.getpid()}/fd/{descriptor}"), SURVIVOR_NAME)
     os.close(descriptor)
